@@ -3,7 +3,8 @@
 //! They exist only with the feature `failpoints`, which the fault tests enable. A failpoint is armed
 //! while a file with its name lies in a directory of the path list `PROOFGATE_FAILPOINTS`. The file
 //! holds `crash` (SIGKILL), `pause` (SIGSTOP), `hang`, `panic` or `fail`, and then ` once` if the first
-//! process to get there disarms it. That process writes its id to `<name>.fired`.
+//! process to get there disarms it. That process writes its id to `<name>.fired`. Each thread that
+//! hangs appends a byte to `<name>.hung`.
 
 use std::{io, time::Duration};
 
@@ -47,7 +48,15 @@ pub(crate) fn trigger(name: impl std::fmt::Display) -> bool {
         "crash" => _ = raise(SIGKILL),
         // A signal to the process, rather than to this thread, could let the step go on for a while.
         "pause" => _ = raise(SIGSTOP),
-        "hang" => std::thread::sleep(Duration::MAX),
+        "hang" => {
+            let mut options = fs::File::options();
+            let file = options
+                .create(true)
+                .append(true)
+                .open(path.with_extension("hung"));
+            _ = file.and_then(|mut file| io::Write::write_all(&mut file, b"."));
+            std::thread::sleep(Duration::MAX)
+        }
         "fail" => return true,
         action => panic!("failpoint {name} has the action {action:?}"),
     }

@@ -9,7 +9,10 @@ use proofgate_core::{BlobRef, Principal, timeouts::compute_blob_store_timeout};
 use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, StreamLoad, download_blob};
 use proofgate_proto::blob::ReadBlob;
 use proofgate_transport::{DownloadChunks, Endpoint, Peer, Status, call_hedged};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{sleep, timeout},
+};
 
 use super::blob_files::BlobFiles;
 use crate::{
@@ -19,6 +22,9 @@ use crate::{
     raft::{AppliedState, Replica},
     rpc::StoreBlob,
 };
+
+/// The writes that run at once. On a hung disk, each keeps a thread and its blob.
+const MAX_WRITE_COUNT: usize = 4;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// Keeps maintenance out of the time in which banks download the model.
@@ -34,6 +40,7 @@ pub(super) struct BlobStore {
     leader_connection: Arc<LeaderConnection>,
     files: Arc<BlobFiles>,
     cache: BlobCache,
+    writers: Arc<Semaphore>,
     pub load: StreamLoad,
 }
 
@@ -52,6 +59,7 @@ impl BlobStore {
             replica,
             leader_connection,
             cache: BlobCache::default(),
+            writers: Arc::new(Semaphore::new(MAX_WRITE_COUNT)),
             load: StreamLoad::default(),
         }))
     }
@@ -201,14 +209,35 @@ impl BlobStore {
     }
 
     pub async fn write_blob(&self, blob: BlobRef, bytes: Bytes) -> Result<(), Status> {
+        let permit = self.reserve_write(blob.length).await?;
+        self.write_reserved(blob, bytes, permit).await
+    }
+
+    /// Waits until a write of `length` bytes may start, for as long as such a write may take.
+    pub async fn reserve_write(&self, length: u64) -> Result<OwnedSemaphorePermit, Status> {
+        let acquire = self.writers.clone().acquire_owned();
+        match timeout(compute_blob_store_timeout(length), acquire).await {
+            Ok(permit) => permit.map_err(to_retry),
+            Err(_) => Err(to_retry("earlier writes of blobs have not completed")),
+        }
+    }
+
+    pub async fn write_reserved(
+        &self,
+        blob: BlobRef,
+        bytes: Bytes,
+        permit: OwnedSemaphorePermit,
+    ) -> Result<(), Status> {
         let files = self.files.clone();
-        run_blocking(move || files.write_file(blob, &bytes))
-            .await
-            .map_err(|error| {
-                let message = format!("cannot write blob {}: {error}", blob.hash);
-                self.node.monitor.raise_alarm("disk_error", message.clone());
-                to_retry(message)
-            })
+        let write = move || {
+            let _permit = permit;
+            files.write_file(blob, &bytes)
+        };
+        run_blocking(write).await.map_err(|error| {
+            let message = format!("cannot write blob {}: {error}", blob.hash);
+            self.node.monitor.raise_alarm("disk_error", message.clone());
+            to_retry(message)
+        })
     }
 
     /// Copies the blobs that this coordinator lacks. Those that the next round builds on are read

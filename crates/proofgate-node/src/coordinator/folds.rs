@@ -114,13 +114,17 @@ impl FoldStore {
                 OptionFuture::from(request.base.map(|base| self.blobs.get_blob(base))).await;
             (bytes.transpose().map(Option::unwrap_or_default)).map_err(|_| FoldError::BaseMissing)
         };
-        let fold = compute_fold(&self.client, parameters, &request, load_base);
+        let fold = async {
+            let encoded = compute_fold(&self.client, parameters, &request, load_base).await?;
+            let permit = self.blobs.reserve_write(encoded.len() as u64).await;
+            Ok((encoded, permit.map_err(|_| FoldError::NoMajority)?))
+        };
         let position = (request.job.round, request.participant_count);
         self.requested.send_replace(position);
         let mut requests = self.requested.subscribe();
-        // Otherwise the folds that a slow coordinator has not finished would pile up on its link.
-        let encoded = tokio::select! {
-            encoded = fold => encoded?,
+        // Otherwise the folds that a slow coordinator has not finished would pile up on its link or its disk.
+        let (encoded, permit) = tokio::select! {
+            computed = fold => computed?,
             _ = requests.wait_for(|&latest| latest > position) => return Err(FoldError::NoMajority),
         };
         // A lying leader chooses these bytes. Deleting them must not delete a result of this round.
@@ -140,9 +144,10 @@ impl FoldStore {
             fold,
         };
         let (written, listed) = tokio::join!(
-            self.blobs.write_blob(blob, encoded),
+            self.blobs.write_reserved(blob, encoded, permit),
             self.write_index(indexed)
         );
+        failpoint::wait_while_armed("fold_written").await;
         // It is listed only now, so that no deletion precedes the write.
         self.stored.lock().push(indexed);
         if written.is_err() || listed.is_err() {

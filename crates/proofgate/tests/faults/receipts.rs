@@ -94,3 +94,46 @@ async fn coordinator_that_restarts_after_a_fold_deletes_it_with_the_round() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn coordinator_whose_disk_hangs_keeps_few_folds_waiting() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let follower = cluster.list_leader_first().await[1];
+    cluster.run_round().await;
+    cluster.arm_failpoint(follower, "blob_write", "hang");
+    let mut fold_count = 0;
+    while fold_count < 16 {
+        let round = cluster.open_round().await;
+        // Each receipt takes a fold of its own.
+        for proven in round.prove_honest() {
+            round.expect_receipts(&[proven]).await;
+            fold_count += 1;
+        }
+        round.finish().await;
+    }
+    let thread_count = cluster.count_hung_threads(follower, "blob_write");
+    assert!(thread_count <= 4, "{thread_count} writes hang");
+}
+
+#[tokio::test]
+async fn fold_whose_write_outlasts_its_round_is_deleted() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let follower = cluster.list_leader_first().await[1];
+    let has_fold = || {
+        let entries = fs::read_dir(cluster.get_data_path(follower).join("blobs")).unwrap();
+        let mut names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+        names.any(|name| name.starts_with("fold-"))
+    };
+    cluster.arm_failpoint(follower, "fold_written", "fail");
+    cluster
+        .run_rounds_until_fired(follower, "fold_written")
+        .await;
+    // Without a new round or fold in the log, only the end of the write can start the deletion.
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    round.finish().await;
+    cluster.wait_until_caught_up(follower).await;
+    wait_until("a written fold", async || has_fold()).await;
+    cluster.disarm_failpoint(follower, "fold_written");
+    wait_until("the deletion", async || !has_fold()).await;
+}

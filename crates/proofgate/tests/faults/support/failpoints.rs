@@ -41,6 +41,11 @@ impl Cluster {
             .exists()
     }
 
+    pub fn count_hung_threads(&self, scope: impl Display, name: &str) -> u64 {
+        let path = self.get_failpoint_path(scope, name).with_extension("hung");
+        fs::metadata(path).unwrap().len()
+    }
+
     /// Waits until the failpoint has fired, and returns the id of the process in which it did.
     pub async fn wait_for_failpoint(&self, scope: impl Display, name: &str) -> u32 {
         let path = self.get_failpoint_path(scope, name).with_extension("fired");
