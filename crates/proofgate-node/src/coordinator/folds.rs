@@ -12,7 +12,7 @@ use proofgate_core::{
 };
 use proofgate_proof::{Aggregate, Parameters};
 use proofgate_transport::{Client, Peer, Status};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use super::{blobs::BlobStore, fold_index::IndexedFold};
 use crate::{
@@ -33,6 +33,8 @@ pub(super) struct FoldStore {
     latest: watch::Sender<Option<(u64, Fold)>>,
     /// The folds in the index on the disk.
     stored: Mutex<Vec<IndexedFold>>,
+    /// Signals the end of a write, which can follow the end of its round.
+    write_ended: Notify,
     /// The round and the participant count of the latest request.
     requested: watch::Sender<(u64, u32)>,
 }
@@ -54,6 +56,7 @@ impl FoldStore {
             blobs,
             latest: watch::Sender::new(latest.map(|it| (it.round, it.fold))),
             stored: Mutex::new(stored),
+            write_ended: Notify::new(),
             requested: watch::Sender::default(),
         }))
     }
@@ -143,13 +146,14 @@ impl FoldStore {
             round: request.job.round,
             fold,
         };
+        failpoint::wait_while_armed("fold_write").await;
         let (written, listed) = tokio::join!(
             self.blobs.write_reserved(blob, encoded, permit),
             self.write_index(indexed)
         );
-        failpoint::wait_while_armed("fold_written").await;
         // It is listed only now, so that no deletion precedes the write.
         self.stored.lock().push(indexed);
+        self.write_ended.notify_one();
         if written.is_err() || listed.is_err() {
             return Err(FoldError::NoMajority);
         }
@@ -172,12 +176,17 @@ impl FoldStore {
     pub async fn delete_superseded(self: Arc<Self>) -> Infallible {
         let mut known = None;
         loop {
-            let find_change = |state: &ClusterState| {
+            let get_logged = |state: &ClusterState| {
                 let round = state.certificates.len() as u64 + 1;
-                let logged = (round, state.round.as_ref().and_then(find_logged_fold));
-                (Some(logged) != known).then_some(logged)
+                (round, state.round.as_ref().and_then(find_logged_fold))
             };
-            let (round, fold) = self.replica.applied.wait_for_ledger(find_change).await;
+            let find_change = |state: &ClusterState| {
+                Some(get_logged(state)).filter(|&logged| Some(logged) != known)
+            };
+            let (round, fold) = tokio::select! {
+                logged = self.replica.applied.wait_for_ledger(find_change) => logged,
+                () = self.write_ended.notified() => get_logged(&self.replica.applied.read()),
+            };
             known = Some((round, fold));
             // This coordinator may copy a logged sum that it has not computed.
             let logged = fold.map(|fold| IndexedFold { round, fold });

@@ -124,16 +124,12 @@ async fn fold_whose_write_outlasts_its_round_is_deleted() {
         let mut names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
         names.any(|name| name.starts_with("fold-"))
     };
-    cluster.arm_failpoint(follower, "fold_written", "fail");
-    cluster
-        .run_rounds_until_fired(follower, "fold_written")
-        .await;
-    // Without a new round or fold in the log, only the end of the write can start the deletion.
-    let round = cluster.open_round().await;
-    round.submit_all().await;
-    round.finish().await;
+    cluster.arm_failpoint(follower, "fold_write", "fail");
+    cluster.run_rounds_until_fired(follower, "fold_write").await;
     cluster.wait_until_caught_up(follower).await;
-    wait_until("a written fold", async || has_fold()).await;
-    cluster.disarm_failpoint(follower, "fold_written");
+    // The log gets no further round or fold, so only the end of the write can start the deletion.
+    cluster.arm_failpoint(follower, "fold_stored", "fail");
+    cluster.disarm_failpoint(follower, "fold_write");
+    cluster.wait_for_failpoint(follower, "fold_stored").await;
     wait_until("the deletion", async || !has_fold()).await;
 }
