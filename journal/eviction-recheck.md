@@ -65,3 +65,10 @@ Each was reproduced in the simulation, and none on real processes. Nobody has re
 | The operator replaces coordinator A with N, the hacked leader withholds the signatures, and the operator cancels by revoking N. The eviction checks its majority against the old committee, and then settles the successor. Two active members remain of a majority of three, for good | **Open.** The leader may hold a majority on the successor, so the eviction cannot drop it. Either the revocation must not outlast the successor, or the successor must be signed away before a cancellation succeeds |
 | The hacked site replaces its coordinator with another of its own, and releases the successor as the eviction starts. The new member reports a frozen epoch of 2^32 - 2, and every honest signer freezes at the last epoch | One report now counts for at most 16 epochs more than the next. That eviction still names the wrong member |
 | A bank has an operator's public key enrolled as its own, and its revocation then denies the operator | A revoked key denies only certificates of banks |
+
+## The runs after the last fixes
+
+- **Simulation:** seeds 0 to 26,999 pass. Four draw the [known loss](bugs/open-last-rounds-at-replaced-member.md): one a certificate, three a receipt.
+- **100 evictions under load: not passed.** The machine had a load average of 110 to 380 on 32 cores, and the run was stopped after 63. In 59, every waiting bank got its answer; four of those, all in the first minute, took 10.3 to 16.1 s instead of
+  at most 10 s. In three, the next round of 1.5 s had too few banks. One timed out after 90 s, with the evicted coordinator stopped and the others running rounds. Its log does not show whether every bank had
+  skipped the awaited round, or a call had no answer. Repeat the run on an idle machine.
