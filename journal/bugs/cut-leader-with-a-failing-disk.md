@@ -6,6 +6,9 @@ Found by a model tester. With one of its links cut, a leader whose disk hung or 
 
 **Fix.** It does not count itself for 5 s after a `disk_error` of its own. The same holds for a follower, if a majority without errors is reachable in some direction.
 
+A coordinator whose write has hung for 3 s also grants no pre-vote. With such a promise, a candidate deposed the leader and then lacked the vote. The old leader had the longest log and reached no majority,
+so nobody could be elected.
+
 **Rejected.** Always discounting the followers' errors. With one member down, an error that hinders no round would then make every leader resign in turn. A follower that is cut off from the leader in both directions looks
 down, so beside another follower's failing disk, rounds stall until either is repaired.
 

@@ -22,6 +22,7 @@ use tokio::{sync::Semaphore, time::Instant};
 use super::{
     RoundBodies,
     budget::Budget,
+    layout::Layout,
     resources::{
         DISK_ERROR_WINDOW, DISK_HANG_TIMEOUT, DISK_STALL_TIMEOUT, DiskQueue, MAX_CONCURRENT_WRITES,
         RATE_TIME_CONSTANT, Resources, StoreObserver,
@@ -151,13 +152,34 @@ impl BodyStore {
     }
 
     /// Makes `proofs` durable. The caller has checked each against its header, and all are of one round.
+    /// It fails after those that leave the reserved space free.
     pub async fn store_proofs(
         self: &Arc<Self>,
-        proofs: Vec<(Header, Bytes)>,
+        mut proofs: Vec<(Header, Bytes)>,
     ) -> Result<(), Status> {
         let store = self.clone();
-        (run_blocking(move || store.append_proofs(proofs)).await)
-            .map_err(|error| self.resources.report_disk_error(&error))
+        let append = move || {
+            let (proof_count, capacity) = (proofs.len(), store.count_fitting_proofs(&proofs)?);
+            proofs.truncate(capacity);
+            store
+                .append_proofs(proofs)
+                .map(|()| proof_count <= capacity)
+        };
+        let is_complete = (run_blocking(append).await)
+            .map_err(|error| self.resources.report_disk_error(&error))?;
+        is_complete.then_some(()).ok_or_else(|| {
+            Status::unavailable("further proofs would take the space that is reserved for the log")
+        })
+    }
+
+    /// Returns how many proofs as long as `proofs` fit beside the reserved space.
+    fn count_fitting_proofs(&self, proofs: &[(Header, Bytes)]) -> io::Result<usize> {
+        let payload_length = proofs.first().map_or(0, |(_, proof)| proof.len());
+        let record_length = Layout { payload_length }.get_record_length() as u64;
+        let disk = rustix::fs::statvfs(&self.directory)?;
+        let reserved_bytes = self.resources.observer.get_reserved_bytes();
+        let free_bytes = (disk.f_bavail * disk.f_frsize).saturating_sub(reserved_bytes);
+        Ok((free_bytes / record_length) as usize)
     }
 
     /// Deletes the masked updates of the certified rounds, and their proofs unless the round is in

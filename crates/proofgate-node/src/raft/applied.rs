@@ -1,7 +1,10 @@
 //! The applied state, and the ways to wait for it to change.
 
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -40,6 +43,10 @@ pub(crate) struct AppliedState {
     bank_shards: Box<[Notify]>,
     /// When the round clock last started or changed, without the delay of a tick that was applied late.
     clock_changed_at: Mutex<Instant>,
+    /// The index of the first read barrier since the start or the latest snapshot. Entries up to it are of any age.
+    caught_up_index: Mutex<Option<u64>>,
+    /// The index of the entry that last changed the round clock.
+    clock_index: AtomicU64,
     /// Changes under the write lock of `state`.
     pub(super) tick_totals: Mutex<TickTotals>,
     /// Receives the alarms for invalid commands, once the replica has started.
@@ -55,6 +62,8 @@ impl AppliedState {
             structure: watch::Sender::new(()),
             bank_shards: (0..BANK_SHARD_COUNT).map(|_| Notify::new()).collect(),
             clock_changed_at: Mutex::new(Instant::now()),
+            caught_up_index: Mutex::default(),
+            clock_index: AtomicU64::new(index),
             tick_totals: Mutex::default(),
             monitor: OnceLock::new(),
         }
@@ -90,14 +99,23 @@ impl AppliedState {
 
     /// Returns the time until the deadline of the current `round`, which runs on between ticks.
     pub fn get_remaining_ms(&self, round: &Round) -> u64 {
-        self.get_min_remaining_ms(round, &Timeouts::from_round_trip_ms(0))
+        let since_tick = self.clock_changed_at.lock().elapsed();
+        subtract_tick_age(round, since_tick, &Timeouts::from_round_trip_ms(0))
     }
 
     /// Returns the least time that may remain at `timeouts`. Even the fastest tick is applied a round trip late.
     pub fn get_min_remaining_ms(&self, round: &Round, timeouts: &Timeouts) -> u64 {
-        let since_tick = (self.clock_changed_at.lock().elapsed()).min(timeouts.max_tick);
-        let age_ms = (since_tick + timeouts.round_trip).as_millis() as u64;
-        round.clock.get_remaining_ms().saturating_sub(age_ms)
+        let caught_up_index = self.caught_up_index.lock().unwrap_or(u64::MAX);
+        let since_tick = match self.clock_index.load(Relaxed) > caught_up_index {
+            true => self.clock_changed_at.lock().elapsed(),
+            false => timeouts.max_tick,
+        };
+        subtract_tick_age(round, since_tick, timeouts)
+    }
+
+    /// Notes that a read barrier has found everything up to `index` committed.
+    pub(super) fn record_barrier(&self, index: u64) {
+        self.caught_up_index.lock().get_or_insert(index);
     }
 
     /// Waits until `find` returns a value. While a round is open, `find` must not depend on its
@@ -243,6 +261,7 @@ impl AppliedState {
         if get_clock(&state) != clock_before {
             let now = Instant::now();
             *self.clock_changed_at.lock() = ticked_at.map_or(now, |time| time.min(now));
+            self.clock_index.store(index, Relaxed);
         }
         let round_numbers = get_round_numbers(&state);
         let is_open = phase_before.is_some_and(|(_, phase)| phase == Phase::Open);
@@ -261,6 +280,7 @@ impl AppliedState {
     }
 
     pub(super) fn replace(&self, index: u64, replacement: ClusterState) {
+        *self.caught_up_index.lock() = None;
         self.update(index, false, |state, _| *state = replacement);
         self.bank_shards.iter().for_each(Notify::notify_waiters);
     }
@@ -268,6 +288,12 @@ impl AppliedState {
     fn get_shard(&self, bank: BankId) -> &Notify {
         &self.bank_shards[bank.0 as usize % BANK_SHARD_COUNT]
     }
+}
+
+/// Returns the remaining time of `round`, whose latest tick was applied `since_tick` ago.
+fn subtract_tick_age(round: &Round, since_tick: Duration, timeouts: &Timeouts) -> u64 {
+    let age_ms = (since_tick.min(timeouts.max_tick) + timeouts.round_trip).as_millis() as u64;
+    round.clock.get_remaining_ms().saturating_sub(age_ms)
 }
 
 /// Returns whether `command` can change only the ledger and the clock of an open round.

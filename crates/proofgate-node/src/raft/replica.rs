@@ -185,7 +185,9 @@ impl Replica {
 
     /// Waits until everything that was committed before the call is applied here.
     pub async fn catch_up(&self) -> Result<(), Status> {
-        self.reads.submit(()).await.map(drop)
+        let index = self.reads.submit(()).await?;
+        self.applied.record_barrier(index);
+        Ok(())
     }
 
     /// Waits until the entry that a bank was told of, at `index`, is applied here. That index may be of the

@@ -99,6 +99,10 @@ async fn handle_vote(
         .check_sender(&peer, vote.envelope, &vote.request.vote)
         .await?;
     replica.check_not_resigned(peer.principal)?;
+    // The candidate would depose the leader with the promise of a vote that this disk cannot store.
+    if vote.is_pre_vote && replica.log.get_write_age() > COMMIT_TIMEOUT {
+        return Err(to_retry("a write to this coordinator's log hangs"));
+    }
     replica.add_claim(if vote.is_pre_vote {
         replica.raft.pre_vote(vote.request).await
     } else {

@@ -152,3 +152,33 @@ async fn restart_all_nodes(setup: Setup) {
     round.finish().await;
     cluster.assert_no_exits();
 }
+
+/// The clock is held, so the latest tick is old, however recently the coordinator has replayed it.
+#[tokio::test]
+async fn restarted_coordinator_does_not_date_a_tick_by_its_replay() {
+    let (mut setup, duration) = (Setup::default(), std::time::Duration::from_secs(6));
+    setup.settings.duration = duration;
+    let cluster = Cluster::start(setup).await;
+    cluster.open_round().await;
+    let follower = cluster.list_leader_first().await[1];
+    cluster.nodes.restart_node(follower).unwrap();
+    let (client, endpoint) = (
+        cluster.get_session(1).get_client(),
+        cluster.get_endpoint(follower),
+    );
+    let request = proofgate_proto::bank::GetRound {
+        min_round: 1,
+        wait_ms: 0,
+        committee_version: 0,
+        protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
+    };
+    let read_round = async || {
+        client
+            .call(&endpoint, request.clone(), duration)
+            .await
+            .ok()?
+            .current
+    };
+    let remaining_ms = wait_for("the round", read_round).await.remaining_ms;
+    assert!(remaining_ms <= 5_000, "{remaining_ms} ms");
+}

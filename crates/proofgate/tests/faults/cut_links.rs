@@ -68,6 +68,7 @@ async fn cut_both_directions(coordinator_count: u32) {
 define_tests! {
     leader_with_a_cut_link_resigns_if_its_disk_hangs: fail_disk_beside_cut_link(0, "log_write", "hang");
     leader_with_a_cut_link_resigns_if_its_disk_is_full: fail_disk_beside_cut_link(0, "blob_write", "fail");
+    leader_with_a_cut_link_resigns_if_the_disk_of_another_follower_hangs: fail_disk_beside_cut_link(2, "log_write", "hang");
     leader_with_a_cut_link_resigns_if_the_disk_of_another_follower_is_full: fail_disk_beside_cut_link(2, "blob_write", "fail");
 }
 
