@@ -72,12 +72,23 @@ impl SubmitOptions {
 
         let bank = Bank::open(&self.client.apply_bank_default().load_config()?)?;
         let (base, update) = (Arc::new(base), Arc::new(Update::from(update)));
-        if let Some(accepted) = (bank.find_update_receipt(base.clone(), update.clone())).await? {
+        let find_receipt = || bank.find_update_receipt(base.clone(), update.clone());
+        let report_earlier = async |accepted| {
             self.report_receipt(&bank, &accepted, true)?;
-            return self.await_publication(&bank, &accepted, None).await;
+            self.await_publication(&bank, &accepted, None).await
+        };
+        if let Some(accepted) = find_receipt().await? {
+            return report_earlier(accepted).await;
         }
+        let round = match await_round(&bank, base.clone()).await {
+            Ok(round) => round,
+            // Another process of this bank may have submitted these weights during the wait.
+            Err(error) => match find_receipt().await {
+                Ok(Some(accepted)) => return report_earlier(accepted).await,
+                _ => return Err(error),
+            },
+        };
         let update = Arc::into_inner(update).expect("the search has released the update");
-        let round = await_round(&bank, base).await?;
         let prepared = bank.prepare(&round, update).await?;
         let accepted = match bank.send(&prepared).await {
             Err(Error::AlreadySubmitted(first)) => return self.report_conflict(&bank, &first),

@@ -77,6 +77,29 @@ async fn the_receipt_is_returned_after_its_round_and_to_a_revoked_bank() {
     assert_contains(&error, "refused: revoked bank");
 }
 
+/// The files of the first call appear only during the wait of the second, as those of a concurrent call would.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_call_that_misses_the_round_returns_the_receipt_of_a_concurrent_call() {
+    let cluster = start_cluster(12).await;
+    let shell = cluster.get_bank_shell(1);
+    let first = publish_round(&cluster, &shell).await;
+    shell.run_script("mv state saved-state; touch errors");
+    let script = format!("PROOFGATE_LOG=info exec {SUBMIT} >output 2>errors");
+    let mut second = shell.build_command(&script).spawn().unwrap();
+    let is_waiting = async || {
+        shell
+            .read_text("errors")
+            .contains("waiting for an open round")
+    };
+    wait_until("the second call waits", is_waiting).await;
+    shell.run_script("cp -a saved-state/. state");
+    cluster.open_round().await;
+    let status = second.wait().unwrap();
+    assert!(status.success(), "{}", shell.read_text("errors"));
+    let output: Value = serde_json::from_str(&shell.read_text("output")).unwrap();
+    assert_eq!(output["submission"], first["submission"]);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_update_of_release_0_1_is_not_sent_again_after_a_rollback() {
     let cluster = start_cluster(12).await;
