@@ -12,6 +12,6 @@ so nobody could be elected.
 **Rejected.** Always discounting the followers' errors. With one member down, an error that hinders no round would then make every leader resign in turn. A follower that is cut off from the leader in both directions looks
 down, so beside another follower's failing disk, rounds stall until either is repaired.
 
-**Test.** `cut_links::leader_with_a_cut_link_resigns_*`.
+**Test.** `cut_links::leader_with_a_cut_link_resigns_*`. The false pre-vote is a race, which showed in the tester's script but not in one run of this test without the fix.
 
 **Cost.** While a member is down, a single disk error on the leader causes an election.

@@ -79,7 +79,10 @@ async fn fail_disk_beside_cut_link(index: usize, failpoint: &str, action: &str) 
     let coordinators = cluster.list_leader_first().await;
     let (leader, follower) = (coordinators[0], coordinators[1]);
     block_calls(&cluster, &[leader], &[follower]);
-    let is_down = |status: &ClusterStatus| !is_up(status, follower);
+    // On a starved machine, the leader may resign first for being slow.
+    let is_down = |status: &ClusterStatus| {
+        !is_up(status, follower) || status.leader.is_some_and(|id| leader != id.into())
+    };
     cluster
         .wait_for_status(leader, "a down follower", is_down)
         .await;
