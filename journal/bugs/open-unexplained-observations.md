@@ -5,6 +5,7 @@ Found by models' checks of the promises before release 0.3, and **open**. None w
 - Honest banks were refused without a known cause: at seed 1716, after a pause of 1 s that ended just before the deadline, and in up to 0.7% of the submissions of [one check](../promise-check-membership.md).
   A round after an eviction accepted no update. A [silent bank now gets its whole window](silent-bank-refused-after-one-second.md), which may explain some.
 - The previous model came 8 s after an eviction, [starved nodes](../finalization.md) made 10 decisions per second, and receipts took 14 s [at 350 ms and 1% loss](../wide-area-runs.md).
+- In `simulate --random 276019` on a starved machine, with the former leader's port firewalled, a bank got its round of 5 s only 6.6 s after its scheduled submission, and was `late`.
 
 **Not tried.** A seed now draws another workload, so those runs cannot be repeated as they were.
 
