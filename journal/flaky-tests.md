@@ -44,7 +44,11 @@ Bursts of load on three cores reproduced none of three later failures in 17 runs
 - **The small body behind two unreachable coordinators** sent its header against a real deadline of 2 s. Round time now starts when the header has its answer.
 - **The replacement of every founder** and the training controls missed rounds of 5 s. That cause is by reading. The operations tests and the Python tests now stop round time until their banks have submitted.
 - **The decision with many false findings** had a limit of 3 s of real time. It is now CPU time.
+- **The example with an attacker** once learned nothing at a load average of 400, probably since its banks missed rounds of 3 s. They now last 20 s, and the test names a missed update.
+- **A cluster that was starting** at that load confirmed no leader for 120 s. It was not reproduced, and nothing was changed.
 - **The stored clusters of earlier releases** have fixed ports, which lay in the range of every other cluster. New clusters use another range.
 - **The repeated update after an eviction** was a bug of the signer's record.
 
-The rolling restart, the simulations, the demo and the fault tests of deadlines keep real time, since that is what they test. They can fail on a machine that is far overloaded.
+The rolling restart, the simulations, the examples, the demo and the fault tests of deadlines keep real time, since that is what they test. They can fail on a machine that is far overloaded.
+`eviction_under_load` is still ignored. It passed 25 evictions at load averages of 120 to 310. In an earlier run at 230, two of its clusters aborted the round after the eviction, with the
+banks that had joined refused as late, and two answered after more than 10 s. Whether the load alone caused that is not known.

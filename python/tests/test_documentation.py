@@ -157,9 +157,11 @@ def test_the_flower_example_learns_and_reports_its_metric():
 def test_a_cluster_learns_despite_an_attacker_that_destroys_fedavg():
     def compute_roc_auc(method):
         command = [sys.executable, ROOT / "examples" / "unequal_banks.py", f"--method={method}"]
-        command += ["--sizes=5x20000", "--attacker=4", "--rounds=3"]
+        command += ["--sizes=5x20000", "--attacker=4", "--rounds=3", "--round-seconds=20"]
         output = subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
-        return float(output.splitlines()[2].split()[1])
+        roc_auc, _, missed_count = output.splitlines()[2].strip("| ").split(" | ")
+        assert missed_count == "0", "a bank missed a round of 20 s"
+        return float(roc_auc)
 
     assert compute_roc_auc("fedavg") < 0.6 < compute_roc_auc("cluster")
 
