@@ -15,6 +15,8 @@ class Origin:
     ended_round: int
     """The round after which this is the model; 0 for the initial one."""
     training_round: _native.Round | None = None
+    is_joined_round_end: bool = False
+    """Whether the bank has joined `ended_round`, which has therefore replaced no model."""
 
 
 @dataclass(frozen=True)
@@ -44,7 +46,8 @@ class _ModelVersion:
         earlier, later = sorted((self, other), key=lambda version: version.ended_round)
         # A replacement takes a round of its own, so consecutive rounds of training need no call.
         first_round = earlier.ended_round + (2 if earlier.is_for_training else 1)
-        return origin.bank.has_replacement(first_round, later.ended_round)
+        last_round = later.ended_round - (later is other and origin.is_joined_round_end)
+        return origin.bank.has_replacement(first_round, last_round)
 
 
 @dataclass

@@ -25,6 +25,7 @@ class Load:
     """What one call of `load_into` has found in its module, and done to it."""
 
     model_hash: str
+    bank_key: str | None
     module_id: int
     tree: Any
     """The dict that was loaded, whose id no other may get while this load is known by it."""
@@ -115,6 +116,7 @@ def load_model(
     dtypes = {name: get_narrow_dtype(source.tensors[each]) for each, name in loaded.items()}
     load = Load(
         model_hash,
+        origin.bank.get_key() if origin else None,
         id(module),
         module if is_tree else None,
         conversion,
@@ -166,15 +168,17 @@ def find_module_loads(weights: Any, source: Source, model_hash: str) -> list[Loa
     return loads
 
 
-def list_tree_loads(model_hash: str) -> list[Load]:
-    """Return the loads into dicts of the model with `model_hash`, through any `Model` object."""
-    return list(_tree_loads.get(model_hash, {}).values())
+def list_bank_loads(bank_key: str | None, model_hash: str) -> list[Load]:
+    """Return a bank's loads of the model with `model_hash`, through any `Model` object."""
+    loads = [state.load for state in list(_modules.values()) if state.load]
+    loads += _tree_loads.get(model_hash, {}).values()
+    return [load for load in loads if (load.bank_key, load.model_hash) == (bank_key, model_hash)]
 
 
 def _record_tree_load(load: Load) -> None:
     loads = _tree_loads[load.model_hash] = _tree_loads.pop(load.model_hash, {})
     skipped_names = frozenset(load.skipped_names | load.unloaded_names)
-    loads[frozenset(load.local_names), skipped_names] = replace(load, tree=None)
+    loads[load.bank_key, frozenset(load.local_names), skipped_names] = replace(load, tree=None)
     if len(_tree_loads) > _MAX_TREE_MODEL_COUNT:
         del _tree_loads[next(iter(_tree_loads))]
 

@@ -4,7 +4,7 @@ import logging
 from collections.abc import Sequence
 from typing import Any
 
-from proofgate._loading import Load, find_module_loads, list_tree_loads
+from proofgate._loading import Load, find_module_loads
 from proofgate._matching import Matcher, is_counter, list_tied_names
 from proofgate._names import format_names, match_names
 from proofgate._precision import restore_training_dtypes
@@ -17,24 +17,35 @@ _logger = logging.getLogger("proofgate")
 
 
 def encode_trained(
-    matcher: Matcher, own_loads: Sequence[Load], weights: Weights
+    matcher: Matcher, own_loads: Sequence[Load], bank_loads: Sequence[Load], weights: Weights
 ) -> list[EncodedTensor]:
-    """Encode `weights` for a submission. `own_loads` were made through the round's `Model`."""
+    """Encode `weights` for a submission.
+
+    `own_loads` were made through the round's `Model`, and `bank_loads` through any with its hash.
+    """
     source = read_source(weights, matcher.names)
     model_hash = matcher.native.compute_hash()
     module_loads = [load for load in own_loads if load.tree is weights]
     module_loads = module_loads or find_module_loads(weights, source, model_hash)
-    loads = module_loads or _select_loads(own_loads or list_tree_loads(model_hash), source)
+    loads = module_loads or _select_loads(own_loads, source)
     if conversion := next(filter(None, (load.conversion for load in loads)), None):
         source = conversion.convert_source(source)
     matches = _find_matches(matcher, loads, source)
     skipped_names = {name for load in loads for name in load.skipped_names}
-    skipped_names |= _list_unloaded_names(loads)
+    submitted_names = set(matches.values())
+    if module_loads:
+        skipped_names |= _list_unloaded_names(loads)
+    else:
+        # Nothing links the weights to a submodule, or to a load through another `Model`. A recorded
+        # load into a dict is a copy that shares its `matches`.
+        own_matches = {id(load.matches) for load in own_loads}
+        others = [it for it in bank_loads if it.is_trainable and id(it.matches) not in own_matches]
+        unclear_names = _list_unloaded_names([*loads, *others])
+        unclear_names.update(*(load.skipped_names for load in others))
+        _check_skipped_names(matcher, [], (unclear_names & submitted_names) - skipped_names, False)
     # What was skipped for a frozen reference says nothing about the weights of another module.
     is_trained_module_known = bool(module_loads) or all(load.is_trainable for load in loads)
-    _check_skipped_names(
-        matcher, loads, skipped_names & set(matches.values()), is_trained_module_known
-    )
+    _check_skipped_names(matcher, loads, skipped_names & submitted_names, is_trained_module_known)
     absent_names = {name for load in loads for name in load.absent_names}
     ignored_names = {
         name
@@ -124,9 +135,9 @@ def _check_skipped_names(
     ]:
         raise InvalidTensorError(
             f"load_into has skipped {format_names(unclear_names)} for one module, and the weights"
-            " may be those of another; call load_into on the module that is trained, and pass the"
-            " module itself to submit. For a dict, pass the one that load_into has filled, after"
-            " variables.update(trained)"
+            " may be those of another; call load_into of the round's model on the module that is"
+            " trained, and pass the module itself to submit. For a dict, pass the one that"
+            " load_into has filled, after variables.update(trained)"
         )
 
 

@@ -153,7 +153,7 @@ class Round:
         """Wait until the round is published or aborted."""
         if self._end is None:
             model, participant_count, abort_reason, report = self._native.await_end()
-            next_model = Model(model, Origin(self._bank, self.number))
+            next_model = Model(model, Origin(self._bank, self.number, is_joined_round_end=True))
             self._end = RoundEnd(next_model, participant_count, abort_reason, _parse_report(report))
         return self._end
 

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from proofgate import _native
 from proofgate._kept import Origin
 from proofgate._lists import find_variances
-from proofgate._loading import Load, load_model
+from proofgate._loading import Load, list_bank_loads, load_model
 from proofgate._matching import Matcher
 from proofgate._names import matches_pattern
 from proofgate._sources import find_ties, list_positions, read_source
@@ -108,7 +108,12 @@ class Model(Mapping[str, NDArray[Any]]):
 
     def _encode_trained(self, weights: Weights) -> list[EncodedTensor]:
         """Encode `weights` under the names of the model."""
-        return encode_trained(self._matcher, list(self._loads.values()), weights)
+        if weights is self:
+            return encode_trained(self._matcher, [], [], weights)
+        bank_loads = list_bank_loads(
+            self._origin.bank.get_key() if self._origin else None, self.hash
+        )
+        return encode_trained(self._matcher, list(self._loads.values()), bank_loads, weights)
 
 
 def write_initial_model(

@@ -7,6 +7,7 @@ import copy
 import io
 import itertools
 from collections import namedtuple
+from types import SimpleNamespace
 
 import accelerate
 import numpy as np
@@ -14,6 +15,7 @@ import peft
 import proofgate
 import pytest
 import torch
+from proofgate._kept import Origin
 from proofgate._tensors import decode_tensor
 from torch import nn
 
@@ -167,7 +169,13 @@ def test_a_module_submits_what_its_submodules_have_loaded(write_model, form, is_
         model.load_into(network.head, skip="body.*")
     for parameter in network.parameters():
         parameter.data += 1
-    submitted = encode_submission(model, FORMS[form](network, network))
+    weights = FORMS[form](network, network)
+    if form == "copy" and not is_head_loaded:
+        # It may as well be a trained copy of the model, beside a loaded encoder.
+        with pytest.raises(proofgate.InvalidTensorError, match='has skipped "head.bias"'):
+            encode_submission(model, weights)
+        return
+    submitted = encode_submission(model, weights)
     np.testing.assert_equal(submitted["body.0.bias"], model["body.0.bias"] + 1)
     np.testing.assert_equal(submitted["head.bias"], model["head.bias"] + is_head_loaded)
 
@@ -200,10 +208,27 @@ def test_a_tree_with_a_private_head_is_submitted_beside_a_second_tree(write_mode
         encode_submission(model, create_variables(6))
 
 
-def test_a_private_head_of_a_tree_is_not_submitted_through_another_model_object(write_model):
-    model = write_model(create_variables(2))
-    proofgate.Model(model._native).load_into(create_variables(5), skip="*.head.*")
-    assert encode_submission(model, create_variables(6))["params.head.kernel"][0, 0] == 2
+@pytest.mark.parametrize("receiver", ["module", "tree", "encoder"])
+def test_a_copy_is_refused_after_a_skip_through_another_model_object(write_model, receiver):
+    network = create_network("plain")
+    native, state = write_model(network)._native, copy.deepcopy(network.state_dict())
+
+    def create_model(bank_key):
+        return proofgate.Model(native, Origin(SimpleNamespace(get_key=lambda: bank_key), 1))
+
+    encoder = {name: tensor for name, tensor in state.items() if not name.startswith("head")}
+    target = {"module": network, "tree": state, "encoder": encoder}[receiver]
+    create_model(receiver).load_into(target, skip="head.*")
+    trained = copy.deepcopy(state) | {"head.bias": torch.full((2,), 7.0)}
+    with pytest.raises(proofgate.InvalidTensorError, match='has skipped "head.bias"'):
+        encode_submission(model := create_model(receiver), trained)
+    assert encode_submission(create_model("another bank"), trained)["head.bias"][0] == 7
+    model["head.bias"][:] = 8
+    assert encode_submission(model, model)["head.bias"][0] == 8
+    # The load through the round's model shows what the weights are.
+    model.load_into(trained, skip="head.*")
+    submitted = encode_submission(model, copy.deepcopy(trained))
+    np.testing.assert_array_equal(submitted["head.bias"], state["head.bias"])
 
 
 def test_changed_arrays_are_not_loaded(write_model):

@@ -69,3 +69,18 @@ def test_a_fetched_model_replaces_own_statistics_only_after_a_replacement(create
     assert [load_module(model, each) for each in (network, idle_network)] == [7, 3]
     earlier_model = bank.fetch_model(1)
     assert load_module(earlier_model, network) == earlier_model["0.running_mean"][0] != 7
+
+
+def test_the_model_at_the_end_of_a_round_is_loaded_without_the_service(create_cluster):
+    cluster, network = create_cluster(create_network(1)), create_network(0)
+    bank, models = cluster.open_bank(1), []
+    for bias in (1, 2):
+        cluster.open_rounds(1)
+        training_round = bank.await_next_round()
+        training_round.submit(dict(training_round.model) | {"1.bias": np.full(1, float(bias))})
+        models.append(training_round.await_end().model)
+    cluster.operate("revoke", "bank-1")
+    for model in models:
+        network[0].running_mean.fill_(7)
+        model.load_into(network, keep_statistics=True)
+    assert network[0].running_mean[0] == 7
