@@ -28,8 +28,6 @@ use crate::{
 const MIN_PACED_CHUNK_COUNT: usize = 20;
 /// One node may lie, so an error that every honest node would return ends the upload only from a second one.
 const CONFIRMING_NODE_COUNT: u32 = 2;
-/// A link may be too slow for one TLS record per stall timeout, so the timeout doubles this many times.
-const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 2;
 
 /// The uploads of one submission.
 #[derive(Default)]
@@ -71,8 +69,6 @@ struct UploadState {
     call_count: u32,
     mismatch_count: u32,
     denial_count: u32,
-    /// The number of connections that were replaced although statuses arrived on them.
-    blocked_connection_count: u32,
 }
 
 struct CallReader<'a> {
@@ -128,7 +124,6 @@ impl Session {
                 call_count: 0,
                 mismatch_count: 0,
                 denial_count: 0,
-                blocked_connection_count: 0,
             }),
             changed: Notify::new(),
         };
@@ -277,11 +272,12 @@ impl BankUpload<'_> {
                 ..Upload::new(self.header.clone(), self.body.len() as u64)
             }
         };
+        let round_trip = connection.get_round_trip();
         let reader = CallReader {
             upload: self,
             progress,
             node,
-            round_trip: connection.get_round_trip(),
+            round_trip,
             may_send: is_first || self.body.len() <= EAGER_BYTES,
         };
         let (mut confirmed_offset, mut observed_at) = (0, Instant::now());
@@ -299,21 +295,20 @@ impl BankUpload<'_> {
             let UploadStatus::InProgress { credit, partners } = status else {
                 return;
             };
+            let mut flow = None;
             progress.send_modify(|progress| {
-                (progress.has_status, progress.credit) = (true, credit.unwrap_or_default());
+                let backoff = &mut self.record.lock().backoff;
+                flow = progress.record_status(credit.unwrap_or_default(), round_trip, backoff);
             });
             let (latest, now) = (*progress.borrow(), Instant::now());
             let elapsed = now - std::mem::replace(&mut observed_at, now);
             let rate = sampler.record_status(&latest, byte_count, elapsed.min(STALL_TIMEOUT));
-            let flow = if latest.is_blocked(self.get_idle_timeout(&connection)) {
+            if latest.is_stalled {
                 // An outage is no evidence of a slow path.
                 sampler = RateSampler::default();
-                Some(Flow::Blocked)
             } else if rate.is_some_and(|rate| self.should_move(end_offset, rate)) {
-                Some(Flow::TooSlow)
-            } else {
-                (byte_count > 0).then_some(Flow::Advancing)
-            };
+                flow = Some(Flow::TooSlow);
+            }
             let targets = &mut self.state.lock().targets;
             if let Some(flow) = flow {
                 targets.record_flow(node, flow);
@@ -344,13 +339,6 @@ impl BankUpload<'_> {
             && !std::mem::replace(&mut self.record.lock().has_left_slow_path, true)
     }
 
-    /// Returns how long the node may wait for bytes that were sent on `connection`.
-    fn get_idle_timeout(&self, connection: &ConnectionHandle<'_>) -> Duration {
-        let doubling_count = self.state.lock().blocked_connection_count;
-        (STALL_TIMEOUT + connection.get_round_trip())
-            * (1 << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT))
-    }
-
     /// Replaces `connection` once it stalls in either direction, which fails its call.
     async fn replace_when_stalled(
         &self,
@@ -367,11 +355,7 @@ impl BankUpload<'_> {
                 connection.replace_if_silent().await;
                 continue;
             }
-            let idle_timeout = self.get_idle_timeout(connection);
-            let has_recovered = || !progress.borrow().is_blocked(idle_timeout);
-            if connection.replace_unless(has_recovered).await {
-                self.state.lock().blocked_connection_count += 1;
-            }
+            (connection.replace_unless(|| !progress.borrow().is_stalled)).await;
         }
     }
 }

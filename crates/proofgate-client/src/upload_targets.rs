@@ -36,8 +36,10 @@ struct Target {
     held_bytes: u64,
     /// Whether the placement sends the bank elsewhere, so that the node is called only if another is unreachable.
     is_fallback: bool,
-    /// `Blocked` outlasts a call, since the first statuses of the next one cannot show it yet.
+    /// It outlasts a reconnection, whose first statuses cannot show it yet.
     flow: Flow,
+    /// The number of times that it has become `Blocked` since bytes last reached it. Others are called first.
+    blocked_count: u32,
     state: CallState,
 }
 
@@ -88,6 +90,7 @@ impl UploadTargets {
                     held_bytes,
                     is_fallback,
                     flow: Flow::Advancing,
+                    blocked_count: 0,
                     state: CallState::Idle,
                 });
             }
@@ -122,7 +125,8 @@ impl UploadTargets {
             stall_times.len() >= FALLBACK_INDEX
                 && self.targets[index].endpoint.principal == coordinator
         };
-        let Some(index) = idle.min_by_key(|&index| !is_due(index)) else {
+        let get_rank = |&index: &usize| (self.targets[index].blocked_count, !is_due(index));
+        let Some(index) = idle.min_by_key(get_rank) else {
             // A node that has answered with an error may have recovered, which a new upload finds out.
             let has_failure = self.targets.iter().any(|it| it.state == CallState::Failed);
             return match latest.map(|time| time + STALL_TIMEOUT) {
@@ -136,9 +140,7 @@ impl UploadTargets {
             STALL_TIMEOUT if latest.is_some() => UPLOAD_HEDGE_INTERVAL,
             timeout => timeout,
         };
-        if self.targets[index].flow == Flow::TooSlow {
-            self.targets[index].flow = Flow::Advancing;
-        }
+        self.targets[index].flow = Flow::Advancing;
         self.targets[index].state = CallState::Running {
             stalls_at: now + timeout,
             has_status: false,
@@ -151,7 +153,12 @@ impl UploadTargets {
         if let Some(index) = self.find_running(node)
             && self.targets[index].flow != Flow::TooSlow
         {
-            self.targets[index].flow = flow;
+            let target = &mut self.targets[index];
+            match flow {
+                Flow::Blocked => target.blocked_count += u32::from(target.flow != flow),
+                Flow::Advancing | Flow::TooSlow => target.blocked_count = 0,
+            }
+            target.flow = flow;
         }
     }
 
@@ -260,6 +267,7 @@ impl UploadTargets {
                     held_bytes: written_bytes,
                     is_fallback: false,
                     flow: Flow::Advancing,
+                    blocked_count: 0,
                     state: CallState::Idle,
                 }),
                 None => {}
@@ -385,6 +393,20 @@ mod tests {
             .filter(|&index| targets.is_running(nodes[index].principal))
             .collect();
         assert!(matches!(running[..], [index] if index >= 2), "{running:?}");
+    }
+
+    #[test]
+    fn node_that_was_blocked_gets_its_whole_timeout_once_all_others_were_blocked() {
+        let ((nodes, mut targets), mut now) = (create_targets(), Instant::now());
+        for node in nodes.iter().chain(&nodes[..1]) {
+            let step = targets.choose_next_step(nodes[5].principal, now);
+            assert_eq!(step, NextStep::Call(node.clone()));
+            targets.record_status(node.principal, create_credit(0), &[], now);
+            let step = targets.choose_next_step(nodes[5].principal, now);
+            now += STALL_TIMEOUT;
+            assert_eq!(step, NextStep::WaitUntil(now));
+            targets.record_flow(node.principal, Flow::Blocked);
+        }
     }
 
     #[test]

@@ -14,6 +14,7 @@ macro_rules! define_tests {
 }
 
 mod abort_votes;
+mod bank_congestion;
 mod bank_deadlines;
 mod bank_networks;
 mod bank_paths;

@@ -1,6 +1,12 @@
 //! The link of one bank: an HTTP CONNECT proxy that drops packets and closes nothing.
 
-use std::{collections::BTreeSet, net::SocketAddr, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use proofgate_client::{Bank, ClientConfig};
@@ -41,6 +47,10 @@ pub struct LinkState {
     /// The bytes that were sent on that path.
     pub congested_bytes: usize,
     pub sent_bytes: usize,
+    /// Each connection pauses for this time whenever it has sent this many further bytes, as after a lost packet.
+    pub periodic_pause: Option<(Duration, usize)>,
+    /// The bytes that were sent to each address.
+    pub bytes_by_address: BTreeMap<String, usize>,
     /// The connections with a smaller index have been dropped.
     first_live_index: usize,
     connection_count: usize,
@@ -137,6 +147,7 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
         let is_congested = state.congested_address.as_deref() == Some(address);
         state.congested_bytes += byte_count * usize::from(is_congested);
         state.sent_bytes += byte_count * usize::from(passes);
+        *state.bytes_by_address.entry(address.into()).or_default() += byte_count;
         passes
     };
     let passes_downstream = |_| {
@@ -150,20 +161,25 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
         state if state.is_very_slow => UPSTREAM_TIME_PER_BYTE * 20,
         state => UPSTREAM_TIME_PER_BYTE * if state.is_slow { 4 } else { 1 },
     };
+    let get_send_time = |offset: usize, length: usize| {
+        let pause = (state.lock().periodic_pause)
+            .filter(|(_, period)| (offset + length) / period > offset / period);
+        get_time_per_byte() * length as u32 + pause.map_or(Duration::ZERO, |it| it.0)
+    };
     let round_trip = state.lock().round_trip;
     tokio::try_join!(
         forward_bytes(
             client_reader,
             server_writer,
             passes_upstream,
-            get_time_per_byte,
+            get_send_time,
             Duration::ZERO
         ),
         forward_bytes(
             server_reader,
             client_writer,
             passes_downstream,
-            || Duration::ZERO,
+            |_, _| Duration::ZERO,
             round_trip
         )
     )
@@ -174,19 +190,20 @@ async fn forward_bytes(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
     passes: impl Fn(usize) -> bool,
-    get_time_per_byte: impl Fn() -> Duration,
+    get_send_time: impl Fn(usize, usize) -> Duration,
     delay: Duration,
 ) -> std::io::Result<()> {
     let (sender, mut receiver) = mpsc::unbounded_channel();
     let read = async move {
-        let mut buffer = vec![0; 16 * 1_024];
+        let (mut buffer, mut offset) = (vec![0; 16 * 1_024], 0);
         loop {
             match reader.read(&mut buffer).await? {
                 length if !passes(length) => return std::future::pending().await,
                 0 => return Ok(()),
                 length => {
                     _ = sender.send((Instant::now() + delay, buffer[..length].to_vec()));
-                    sleep(get_time_per_byte() * length as u32).await;
+                    sleep(get_send_time(offset, length)).await;
+                    offset += length;
                 }
             }
         }
