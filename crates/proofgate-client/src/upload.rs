@@ -302,7 +302,9 @@ impl BankUpload<'_> {
             });
             let (latest, now) = (*progress.borrow(), Instant::now());
             let elapsed = now - std::mem::replace(&mut observed_at, now);
-            let rate = sampler.record_status(&latest, byte_count, elapsed.min(STALL_TIMEOUT));
+            let remaining = self.get_body_window().map_or(Duration::MAX, |it| it.0);
+            let rate =
+                sampler.record_status(&latest, byte_count, elapsed.min(STALL_TIMEOUT), remaining);
             if latest.is_stalled {
                 // An outage is no evidence of a slow path.
                 sampler = RateSampler::default();
@@ -323,18 +325,24 @@ impl BankUpload<'_> {
         }
     }
 
-    /// Returns whether to try another node, because the bytes after `offset` would miss the body window at `rate`.
-    /// It is true once per submission, since the bank's own link may be the cause.
-    fn should_move(&self, offset: u64, rate: f64) -> bool {
+    /// Returns the time until the body window ends and the round's `min_upload_rate`, if the deadline is known.
+    fn get_body_window(&self) -> Option<(Duration, u32)> {
         let deadline = *self.session.0.deadline.lock();
-        let Some(deadline) = deadline.filter(|it| it.round == self.header.statement.round) else {
-            return false;
-        };
+        let deadline = deadline.filter(|it| it.round == self.header.statement.round)?;
         let window_end =
             deadline.time + compute_window_at_rate(deadline.min_upload_rate, self.body.len());
         let remaining = window_end.saturating_duration_since(Instant::now());
+        Some((remaining, deadline.min_upload_rate))
+    }
+
+    /// Returns whether to try another node, because the bytes after `offset` would miss the body window at `rate`.
+    /// It is true once per submission, since the bank's own link may be the cause.
+    fn should_move(&self, offset: u64, rate: f64) -> bool {
+        let Some((remaining, min_upload_rate)) = self.get_body_window() else {
+            return false;
+        };
         let remaining_bytes = (self.body.len() as u64).saturating_sub(offset);
-        rate < f64::from(deadline.min_upload_rate)
+        rate < f64::from(min_upload_rate)
             && rate * remaining.as_secs_f64() < remaining_bytes as f64
             && !std::mem::replace(&mut self.record.lock().has_left_slow_path, true)
     }

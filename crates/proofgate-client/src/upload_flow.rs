@@ -12,7 +12,9 @@ use proofgate_core::timeouts::STALL_TIMEOUT;
 use proofgate_proto::upload::Credit;
 
 /// The rate is the better of the latest two samples, so neither slow start nor one lost packet decides it.
-const SAMPLE_DURATION: Duration = Duration::from_millis(1_500);
+const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(1_500);
+/// A sample lasts for this fraction of the remaining time, since a short one predicts little on a congested link.
+const SAMPLE_DURATION_DIVISOR: u32 = 10;
 /// A move repeats up to one block, which an upload that may just finish cannot afford.
 const RATE_HEADROOM: f64 = 1.25;
 /// The timeouts grow to 32 s, well below the time after which a node ends an idle upload.
@@ -99,19 +101,20 @@ pub(crate) struct RateSampler {
 
 impl RateSampler {
     /// Records a status that confirms `byte_count` bytes, `elapsed` after the previous one. At the end of a sample,
-    /// it returns the highest plausible rate in bytes per second.
+    /// it returns the highest plausible rate in bytes per second for the `remaining` time of the body window.
     pub fn record_status(
         &mut self,
         progress: &CallProgress,
         byte_count: u64,
         elapsed: Duration,
+        remaining: Duration,
     ) -> Option<f64> {
         self.byte_count = self.byte_count.saturating_add(byte_count);
         // The time in which the node or the bank is the slow side says nothing about the path.
         if progress.has_waited(Duration::from_millis(1)) {
             self.duration += elapsed;
         }
-        if self.duration < SAMPLE_DURATION {
+        if self.duration < MIN_SAMPLE_DURATION.max(remaining / SAMPLE_DURATION_DIVISOR) {
             return None;
         }
         let duration = std::mem::take(&mut self.duration);
@@ -125,12 +128,13 @@ mod tests {
     use super::*;
 
     /// Lists the rates after statuses that are 500 ms apart, each with its new bytes and the node's idle time.
-    fn list_rates(statuses: &[(u64, u32)]) -> Vec<f64> {
+    fn list_rates(statuses: &[(u64, u32)], remaining_seconds: u64) -> Vec<f64> {
         let mut sampler = RateSampler::default();
         let rates = statuses.iter().filter_map(|&(byte_count, idle_ms)| {
             let mut progress = CallProgress::default();
             (progress.sent_bytes, progress.credit.idle_ms) = (1, idle_ms);
-            sampler.record_status(&progress, byte_count, Duration::from_millis(500))
+            let remaining = Duration::from_secs(remaining_seconds);
+            sampler.record_status(&progress, byte_count, Duration::from_millis(500), remaining)
         });
         rates.collect()
     }
@@ -179,7 +183,8 @@ mod tests {
     #[test]
     fn rate_is_the_better_of_two_samples_in_which_the_node_waited() {
         let statuses = [[(400, 9); 3], [(800, 9); 3], [(200, 9); 3], [(200, 9); 3]];
-        assert_eq!(list_rates(&statuses.concat()), [2_000.0, 2_000.0, 500.0]);
-        assert!(list_rates(&[(0, 0); 20]).is_empty());
+        assert_eq!(list_rates(&statuses.concat(), 5), [2_000.0, 2_000.0, 500.0]);
+        assert_eq!(list_rates(&statuses.concat(), 30), [1_500.0]);
+        assert!(list_rates(&[(0, 0); 20], 5).is_empty());
     }
 }

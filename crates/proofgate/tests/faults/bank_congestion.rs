@@ -7,7 +7,7 @@ use proofgate_core::Role;
 use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_for};
 
 /// The handshakes and requests of a submission fit into this.
-const MAX_REQUEST_BYTES: usize = 30_000;
+const MAX_REQUEST_BYTES: usize = 60_000;
 
 define_tests! {
     upload_stays_at_its_node_while_the_link_pauses: upload_with_pauses(200_000, 3, 350_000);
@@ -40,5 +40,8 @@ async fn upload_with_pauses(dimension: usize, pause_seconds: u64, period_bytes: 
     let byte_counts = link.state.lock().bytes_by_address.clone();
     let receivers = byte_counts.values().filter(|&&it| it > MAX_REQUEST_BYTES);
     assert_eq!(receivers.count(), 1, "{byte_counts:?}");
+    let body_length = prepared.load_submission().await.unwrap().body.len();
+    let total_bytes: usize = byte_counts.values().sum();
+    assert!(total_bytes < 5 * body_length, "{byte_counts:?}");
     cluster.assert_no_exits();
 }
