@@ -8,10 +8,19 @@ The timeout grew only to 4 s, and started again with each upload.
 
 **Fix.** Only a call of which nothing has arrived is `Blocked`; repeated bytes count. A later pause replaces the connection, as in 0.3. A node that was blocked is called last, and then gets its whole timeout.
 Each expired timeout doubles the next, up to 32 s, for the whole submission. Pauses do not prolong the timeout for a call's first bytes, so a black hole is left as quickly after them.
+A sample of the rate lasts for a tenth of the remaining time: two of 1.5 s hold one or two TLS records, and moved banks that had ample time.
+
+| Library, one run each on a busy machine | Receipts of 30 | Calls | MB |
+|---|---|---|---|
+| Before | 2 | 927 | 61 |
+| With the new `Blocked` and timeouts | 30 | 136 | 48 |
+| With the longer samples too | 30 | 57 | 36 |
+| 0.3, two runs | 30 | 37, 45 | 33, 34 |
 
 **Wrong guess.** The node's `BLOCK_TIMEOUT`. Banks of 0.3 passed against the same nodes.
 
-**Test.** `bank_congestion`, `upload_flow::tests::only_a_call_that_delivered_nothing_*`, `upload_targets::tests::node_that_was_blocked_*`. A first version of `upload_stays_at_its_node_*` passed
-without the fix, because its reconnections delivered new bytes at once.
+**Test.** `bank_congestion`, `upload_flow::tests`, `upload_targets::tests::node_that_was_blocked_*`. A fault test that required the body to reach only one node was dropped: on a busy machine,
+one late status rightly moves the upload.
 
 **Cost.** A black hole that begins during a call costs one more connection and 1 s. After several pauses in one submission, a connection that has lost only its upstream is replaced later.
+A path that is too slow is left after a fifth of the remaining time, instead of 3 s.

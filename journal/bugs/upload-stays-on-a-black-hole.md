@@ -10,3 +10,5 @@ such nodes would otherwise take turns.
 **Test.** `bank_paths::upload_leaves_a_path_that_drops_large_packets`, `upload_targets::tests::upload_passes_nodes_*`.
 
 **Cost.** A bank whose own upstream fails calls further nodes, as one whose whole link fails does.
+
+This fix broke uploads on congested links; [congestion-moves-uploads-endlessly.md](congestion-moves-uploads-endlessly.md) narrows it.

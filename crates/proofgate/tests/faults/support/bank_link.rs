@@ -1,12 +1,6 @@
 //! The link of one bank: an HTTP CONNECT proxy that drops packets and closes nothing.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    net::SocketAddr,
-    path::Path,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use proofgate_client::{Bank, ClientConfig};
@@ -49,8 +43,6 @@ pub struct LinkState {
     pub sent_bytes: usize,
     /// Each connection pauses for this time whenever it has sent this many further bytes, as after a lost packet.
     pub periodic_pause: Option<(Duration, usize)>,
-    /// The bytes that were sent to each address.
-    pub bytes_by_address: BTreeMap<String, usize>,
     /// The connections with a smaller index have been dropped.
     first_live_index: usize,
     connection_count: usize,
@@ -147,7 +139,6 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
         let is_congested = state.congested_address.as_deref() == Some(address);
         state.congested_bytes += byte_count * usize::from(is_congested);
         state.sent_bytes += byte_count * usize::from(passes);
-        *state.bytes_by_address.entry(address.into()).or_default() += byte_count;
         passes
     };
     let passes_downstream = |_| {
