@@ -16,11 +16,13 @@ A model reviewer that had written none of these changes read each existing fault
 | `simulation/signers/eviction/membership.rs` | The test of epochs passes `--non-member` | Required: the eviction now refuses that case otherwise. Same assertions |
 | `simulation/signers/eviction/mod.rs` | A seed with the known loss panicked, and the sweep caught that | **Loosened, and restored.** Such a seed skipped all later checks: surviving orders, every other answer, and a published round. It now counts the expected failure and goes on. The test of seed 9424 became one that builds the case step by step |
 
-Changes after that, up to `9926477`:
+Changes after that, up to `20f236d`:
 
 | File | Change | Verdict |
 |---|---|---|
 | `faults/cut_links.rs`, `failing_disks.rs` | New tests; one also runs with 3 coordinators | As strict |
+| `faults/cut_links.rs`, `fail_disk_beside_cut_link` | Its set-up also goes on if the leader has changed | The assertions are the same, and the test is new since 0.3. A run in which the leader resigns early no longer tests the resignation |
+| `faults/support/bank_link.rs` | Two more faults, off by default | As strict |
 | `faults/bank_networks.rs`, `small_body_passes_two_unreachable_coordinators_...` | The clock starts once the header is answered | Justified: the header raced a real deadline, which is not what it tests. The bank gains the header's latency, about 0.5 s. By reading, long polls would still miss the limit by seconds |
 | `faults/bank_networks.rs`, `refused_upload_makes_training_stop_earlier` | A slow link replaces the paced upload. The lead time must cover 23 s of an upload that needs 46 s | **Loosened, and not restored.** It had to cover the whole measured duration, and an estimate of less than half now passes. A delay of a node shortens the sample, since a silence counts for 1 s at most while its bytes count in full |
 
