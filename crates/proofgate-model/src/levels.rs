@@ -43,9 +43,10 @@ const MIN_SUPPORT: f64 = 0.28;
 /// larger share must be followed, since the others cannot reach [`MIN_STEEP_SHARE`] for its features.
 const MIN_SUPPORT_WITH_HEAVY_BANK: f64 = 0.36;
 
-/// The mean fill that each direction of a shift needs besides, or more than one bank's if that is larger.
-/// Without it, the banks that correct a wrong mean would admit a larger shift from the bank that causes it.
-const MIN_DIRECTION_SUPPORT: f64 = 0.15;
+/// The mean fill that a direction needs if the net shift of the first level is opposite and has support:
+/// more than 1 bank in 9. Without it, the banks that correct a wrong mean would admit a larger shift from
+/// the bank that causes it. A larger value makes the mean of honest banks oscillate.
+const MIN_DIRECTION_SUPPORT: f64 = 0.112;
 
 /// The fractions of a layer's largest fall from which a fall is [steep](Fall::Steep) and [steepest](Fall::Steepest).
 const STEEP_FRACTION: f64 = 0.75;
@@ -157,9 +158,6 @@ impl Levels {
         } else {
             MIN_SUPPORT
         };
-        let direction_support = ((f64::from(weights.max_per_bank) + 0.5)
-            / f64::from(weights.total))
-        .clamp(MIN_DIRECTION_SUPPORT, min_support);
         let fills: [f64; CODE_COUNT] =
             std::array::from_fn(|index| f64::from(sums[index]) / full_sum);
         let (shift_fills, remainder) = fills.split_at(SHIFT_LEVEL_COUNT);
@@ -180,7 +178,11 @@ impl Levels {
         let max_count = count_admitted(&all_magnitudes, |fill| fill.abs() >= min_support);
         let [rise, fall] = [1.0, -1.0].map(|sign| {
             let fills = select_direction(shift_fills, magnitudes, sign);
-            let count = count_admitted(&fills, |fill| fill >= direction_support).min(max_count);
+            let count = if fills[0] <= -min_support {
+                count_admitted(&fills, |fill| fill >= MIN_DIRECTION_SUPPORT).min(max_count)
+            } else {
+                max_count
+            };
             let (supported_fills, [next_fill, second_fill]) = split_admitted(&fills, count);
             // A wrong unit shifts a mean less than it raises the variance, so one more level suffices then.
             let outlier_fill = next_fill.min(outlier_fill).max(second_fill);
