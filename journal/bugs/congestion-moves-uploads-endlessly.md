@@ -24,3 +24,10 @@ one late status rightly moves the upload.
 
 **Cost.** A black hole that begins during a call costs one more connection and 1 s. After several pauses in one submission, a connection that has lost only its upstream is replaced later.
 A path that is too slow is left after a fifth of the remaining time, instead of 3 s.
+
+**What remains.** One move can still cause several. 150 banks on 25 Mbit/s all got receipts, but with 478 calls. On 3 Mbit/s, where the 30 bodies barely fit into the round, 1 bank got a receipt after
+319 calls; with the library of 0.3, 13 did after 70 (one run each). The logs show new calls without a status for 1 s, and calls that end with "a newer upload of this body took over".
+The likely cause, not verified: a cancelled call leaves its bytes in the connection's send buffer, the next call waits behind them, and the timeout for a status does not grow. This has no test.
+
+**Elsewhere** (read, not measured). A download keeps its verified chunks of 64 KiB, and changes its source only after another has delivered. A copy between nodes ignores pauses of its bytes. It is replaced
+after 1 s without a status, and once for lag, and each partner is tried once per upload call.
