@@ -47,6 +47,7 @@ Bursts of load on three cores reproduced none of three later failures in 17 runs
 - **The example with an attacker** once learned nothing at a load average of 400, probably since its banks missed rounds of 3 s. They now last 20 s, and the test names a missed update.
 - **A cluster that was starting** at that load confirmed no leader for 120 s. It was not reproduced, and nothing was changed.
 - **The stored clusters of earlier releases** have fixed ports, which lay in the range of every other cluster. New clusters use another range.
+- **The wait that names a late verifier** stopped the verifiers after their start, when they were already in a poll for work, so the round could be sealed. They are now stopped before it.
 - **The repeated update after an eviction** was a bug of the signer's record.
 
 The rolling restart, the simulations, the examples, the demo and the fault tests of deadlines keep real time, since that is what they test. They can fail on a machine that is far overloaded.

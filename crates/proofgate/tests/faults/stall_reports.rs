@@ -205,8 +205,8 @@ async fn expect_late_verifier(cluster: &Cluster, verifier: Principal) {
 
 #[tokio::test]
 async fn wait_for_a_verdict_names_the_paused_verifier() {
-    let cluster = Cluster::start(Setup::new(4, 0)).await;
-    cluster.arm_failpoint(ANY_NODE, "lease", "fail");
+    let stop_verifiers = |cluster: &Cluster| cluster.arm_failpoint(ANY_NODE, "lease", "fail");
+    let cluster = Cluster::start_with(Setup::new(4, 0), stop_verifiers).await;
     let verifier = cluster.nodes.list_nodes(Role::Verifier)[0];
     let round = cluster.open_round().await;
     round.store_bodies(&round.prove_honest()).await;
@@ -217,8 +217,8 @@ async fn wait_for_a_verdict_names_the_paused_verifier() {
 /// The verifier sends heartbeats. This test takes a lease in its name, and never reports.
 #[tokio::test]
 async fn wait_for_a_verdict_names_the_verifier_whose_lease_has_expired() {
-    let cluster = Cluster::start(Setup::new(4, 0)).await;
-    cluster.arm_failpoint(ANY_NODE, "lease", "fail");
+    let stop_verifiers = |cluster: &Cluster| cluster.arm_failpoint(ANY_NODE, "lease", "fail");
+    let cluster = Cluster::start_with(Setup::new(4, 0), stop_verifiers).await;
     let verifier = cluster.nodes.list_nodes(Role::Verifier)[0];
     let round = cluster.open_round().await;
     round.store_bodies(&round.prove_honest()).await;
