@@ -29,6 +29,34 @@ Changes after that, up to `20f236d`:
 The reviewer's own changes have had no independent check: `simulation/signers/eviction/mod.rs` above, two expected failures that became ordinary tests, the exit of revoked nodes in
 `operations/membership.rs`, and `handshake_flood.rs`, which now shares its body with a second test.
 
+## A second check, from `ef48775` to `1ac4f73`
+
+Another model reviewer, which had written none of these changes, read every changed test of `proofgate`, `proofgate-core`, `proofgate-model` and the Python package, and `handshake_flood.rs`.
+
+| File | Change | Verdict |
+|---|---|---|
+| `operations/support/cluster.rs`, its callers, `python/tests/conftest.py` | Round time stands still until the banks have their receipts | The assertions on results are the same. Real deadlines remain in `simulate.rs`, the rolling restart and the Python examples |
+| `operations/support/load.rs` | The same, while certificates are renewed, the authority is rotated, nodes are added or drained, and coordinators are added or replaced | **Loosened, and not restored**, since one of them [missed a round](flaky-tests.md) of 5 s, probably for lack of CPU time. These five tests show that no bank is refused, but a stall of a minute now passes, and no other test times these operations. With `start_in_real_time`, each passed 3 of 3 runs, at a load average of about 50 |
+| The same two fixtures | With failpoints, the fallback verifier has no system call filter | **Loosened, and partly restored.** `fallback_verifier.rs` checks the filter as before, but only with one round of the smallest model. It now also runs a later round with 100,000 parameters. The examples still run with the filter |
+| `operations/sizes.rs`, `history.rs` | Only the first bank awaited the result | **Loosened, and restored** |
+| `operations/replacement.rs` | `submit --wait` only repeated a submission, as in the other operations tests | **Loosened, and restored.** It is the first call again |
+| `operations/doctor.rs` | Repeats `doctor` until it lists four nodes | Justified: a node with a late heartbeat is rightly absent. Every run must still have the warning |
+| `operations/formats.rs` | Waits 540 s for the fixture's ports, instead of 90 s | As strict: it is set-up |
+| `operations/membership.rs`, `setup.rs`, `faults/stall_reports.rs` | Revoked nodes must exit, and two expected failures must pass | Stricter. `departures.rs` checks the reason of the exit |
+| `operations/resends.rs` | The known issue aborts its round | Required: `submit` now waits for the first header's decision. Same assertion |
+| `faults/cut_links.rs`, `f833cd8` | The set-up accepts an early resignation | As above. The round must still end with every receipt, and `cut_link_with_one_down` requires the successor |
+| `faults/bank_networks.rs` | See above | Both verdicts confirmed. The bound of `refused_upload_makes_training_stop_earlier` stays looser |
+| `scenarios/body_wait.rs` | Slow commits no longer extend the wait to 600 s | Required: that was [a bug](bugs/slow-commits-restart-the-body-window.md). Two new tests bound the wait from both sides |
+| `scenarios/evidence.rs` | 3 s of the thread's user time, instead of wall time | As strict for the quadratic cost that it guards against |
+| `simulation/signers/eviction/` | The known loss is counted, and the run goes on | Stricter. It excuses the same two symptoms, after the same two events |
+| `handshake_flood.rs` | Shares its body | As strict: 2 s, in one of 10 attempts |
+| `model/levels.rs` | One bank that shifts against three was removed | **Loosened, and restored** by `1ac4f73` |
+| | `1ac4f73` drops the rosters of 5 and 7 from `wrong_mean_of_one_bank_*` | **A weaker promise**, with a known issue and [its reason](bugs/wrong-mean-holds-the-running-mean.md#candidates). The limits for 10 and 20 banks are the same |
+| `test_documentation.py`, `40d05fc` | Rounds of 20 s instead of 3 s | As strict on quality, and no bank may miss a round. It never asserted a speed |
+| Other files | New tests, fields and mocks | As strict |
+
+This reviewer's own changes, which only add checks, have had no independent check: `fallback_verifier.rs`, `sizes.rs`, `history.rs`, `replacement.rs`, and the shared set-up of `node_that_starts_needs_only_*`.
+
 ## The arguments for what one hacked site can still do
 
 The same reviewer checked them by reading.

@@ -179,8 +179,8 @@ async fn coordinator_that_refills_a_lost_disk_counts_as_no_voter() {
         .await;
 }
 
-#[tokio::test]
-async fn node_that_starts_needs_only_the_leader_and_one_other_coordinator() {
+/// Restarts an ingest node that can call only the leader and `follower_count` other coordinators.
+async fn restart_with_blocked_followers(follower_count: usize) -> (Cluster, Principal, Principal) {
     let cluster = start_cluster(Setup::new(4, 3)).await;
     let (coordinators, node) = (
         cluster.list_leader_first().await,
@@ -190,11 +190,30 @@ async fn node_that_starts_needs_only_the_leader_and_one_other_coordinator() {
     cluster
         .wait_for_status(coordinators[0], "a down node", |it| !is_up(it, node))
         .await;
-    block_calls(&cluster, &[node], &coordinators[2..]);
+    block_calls(&cluster, &[node], &coordinators[1 + follower_count..]);
     cluster.start_nodes(&[node]);
+    (cluster, coordinators[0], node)
+}
+
+#[tokio::test]
+async fn node_that_starts_needs_only_the_leader_and_one_other_coordinator() {
+    let (cluster, leader, node) = restart_with_blocked_followers(1).await;
     cluster
-        .wait_for_status(coordinators[0], "a heartbeat", |it| is_up(it, node))
+        .wait_for_status(leader, "a heartbeat", |it| is_up(it, node))
         .await;
+}
+
+/// One coordinator alone may be an evicted one, so the node waits for a second.
+#[tokio::test]
+#[should_panic(expected = "known issue: a node that reaches only the leader sends no heartbeat")]
+async fn known_issue_node_that_starts_needs_only_the_leader() {
+    let (cluster, leader, node) = restart_with_blocked_followers(0).await;
+    let heartbeat = cluster.wait_for_status(leader, "a heartbeat", |it| is_up(it, node));
+    let result = tokio::time::timeout(Duration::from_secs(10), heartbeat).await;
+    assert!(
+        result.is_ok(),
+        "known issue: a node that reaches only the leader sends no heartbeat"
+    );
 }
 
 /// Each site has two ingest nodes, whose copies alone do not count.

@@ -5,8 +5,11 @@ use std::fs;
 
 use futures::future::try_join_all;
 use proofgate_core::Role;
+use proofgate_model::Model;
 
 use crate::support::cluster::{TestCluster, create_long_settings, submit_update};
+
+const LARGE_DIMENSION: usize = 100_000;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_fallback_verifier_decides_rounds_without_the_right_to_open_a_file() {
@@ -17,7 +20,21 @@ async fn a_fallback_verifier_decides_rounds_without_the_right_to_open_a_file() {
     }
     let cluster = cluster.start_nodes().await;
     cluster.open_round().await;
-    (try_join_all(cluster.open_banks().iter().map(submit_update)).await).unwrap();
+    let banks = cluster.open_banks();
+    try_join_all(banks.iter().map(submit_update)).await.unwrap();
+
+    // The other tests run it unrestricted, so this one also covers a later round with a larger model.
+    cluster.run_operator("abort 1 --reason test");
+    let model = Model::from_flat(&vec![0.0; LARGE_DIMENSION]).unwrap();
+    (cluster.operator_shell).write_file("model.safetensors", model.as_bytes());
+    cluster.run_operator("load-model model.safetensors");
+    let number = cluster.open_round().await;
+    let submissions = banks.iter().map(async |bank| {
+        let round = bank.await_round(number).await?;
+        bank.submit(&round, vec![1_i16; LARGE_DIMENSION]).await
+    });
+    try_join_all(submissions).await.unwrap();
+
     let directory = cluster.get_directory().get_path().to_str().unwrap();
     let count_filters = |status: &str| {
         let count = status

@@ -32,9 +32,8 @@ pub async fn run_mixed_round(cluster: &TestCluster) {
         send_header,
         prepare(3)
     );
-    cluster
-        .end_round(&banks[0], &first.and(second).unwrap())
-        .await;
+    cluster.end_round(&banks[0], &first.unwrap()).await;
+    banks[1].await_round_end(&second.unwrap()).await.unwrap();
     let error = banks[3].send(&late).await.unwrap_err();
     assert!(matches!(error, Error::Refused(Refusal::Late { round: 1 })));
 }

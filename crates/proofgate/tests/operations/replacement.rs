@@ -13,7 +13,7 @@ use crate::support::{
         TestCluster, create_large_model_settings, create_long_settings, create_settings,
         submit_update,
     },
-    read_model, train_model, write_model,
+    read_model, train_model, wait_until, write_model,
 };
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -147,11 +147,14 @@ async fn banks_follow_another_architecture_across_a_restart_of_the_cluster() {
     bank.submit(&round, vec![2i16; NEW_DIMENSION])
         .await
         .unwrap();
-    bank_shell.run_script("proofgate submit trained.safetensors --base model.safetensors");
+    let script = "exec proofgate submit trained.safetensors --base model.safetensors --wait --receipt receipt";
+    let mut submit = bank_shell.build_command(script).spawn().unwrap();
+    let receipt_path = bank_shell.directory.join("receipt");
+    wait_until("the receipt is written", async || receipt_path.exists()).await;
     cluster.release_clock();
+    assert!(submit.wait().unwrap().success());
     bank_shell.run_script(
-        "proofgate submit trained.safetensors --base model.safetensors --wait
-        proofgate model get --base model.safetensors --output model.safetensors
+        "proofgate model get --base model.safetensors --output model.safetensors
         proofgate audit fetch --output round.audit
         proofgate audit verify round.audit --consortium ../../consortium.toml",
     );

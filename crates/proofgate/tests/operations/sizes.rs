@@ -55,9 +55,10 @@ async fn run_round(cluster: &TestCluster) -> EndedRound {
     };
     let banks = cluster.open_banks();
     let rounds = try_join_all(banks.iter().zip(COORDINATES).map(submit_value));
-    cluster
-        .end_round(&banks[0], &rounds.await.unwrap()[0])
-        .await
+    let rounds = rounds.await.unwrap();
+    cluster.release_clock();
+    let ends = (banks.iter().zip(&rounds)).map(|(bank, round)| bank.await_round_end(round));
+    try_join_all(ends).await.unwrap().remove(0)
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
