@@ -10,6 +10,7 @@ use proofgate_client::{
     Answer, Bank, ClientConfig, Error, PreparedSubmission, Round, SendOptions, Session,
 };
 use proofgate_core::{BankId, Refusal, Role, state::Phase};
+use proofgate_transport::Endpoint;
 use tokio::join;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -79,6 +80,18 @@ impl LinkedBank {
         let (first, nodes) = (receiver.try_iter().last(), cluster.list_coordinators());
         let index = nodes.iter().position(|&node| Some(node) == first).unwrap();
         [index, index + 1].map(|index| cluster.get_endpoint(nodes[index % nodes.len()]).address)
+    }
+
+    /// Returns the bank's upload targets once they are the three ingest nodes. Its next upload uses them.
+    /// Coordinators take bodies until a new leader has heard from the ingest nodes.
+    async fn wait_for_ingest_targets(&self) -> Vec<Endpoint> {
+        wait_for("a placement on ingest nodes", async || {
+            let info = self.bank.get_session().get_round().await.unwrap();
+            let mut roles = info.upload_targets.iter().map(|it| it.principal.role);
+            let has_only_ingest = roles.len() == 3 && roles.all(|role| role == Role::Ingest);
+            has_only_ingest.then_some(info.upload_targets)
+        })
+        .await
     }
 
     async fn expect_receipt(&self) {
@@ -297,14 +310,7 @@ async fn coordinators_take_the_bodies_of_banks_that_reach_no_ingest_node() {
     cluster.open_round().await;
     let banks = join_all((1..=10).map(|id| LinkedBank::prepare(&cluster, id))).await;
     for bank in &banks {
-        // Coordinators take bodies until a new leader has heard from the ingest nodes.
-        let targets = wait_for("a placement on ingest nodes", async || {
-            let info = bank.bank.get_session().get_round().await.unwrap();
-            let mut roles = info.upload_targets.iter().map(|it| it.principal.role);
-            let has_only_ingest = roles.len() == 3 && roles.all(|role| role == Role::Ingest);
-            has_only_ingest.then_some(info.upload_targets)
-        })
-        .await;
+        let targets = bank.wait_for_ingest_targets().await;
         let addresses = targets.into_iter().map(|target| target.address);
         bank.link.state.lock().blocked_addresses.extend(addresses);
     }
@@ -342,7 +348,7 @@ async fn bank_passes_an_ingest_node_that_is_unreachable_in_consecutive_rounds() 
     cluster.assert_no_exits();
 }
 
-/// Of seven banks, at least three share a node.
+/// Of seven banks, at least three share one of the three ingest nodes.
 #[tokio::test]
 async fn uploads_that_fall_silent_together_are_awaited_past_the_silence_timeout() {
     let mut setup = create_setup(60_000, 4);
@@ -350,6 +356,7 @@ async fn uploads_that_fall_silent_together_are_awaited_past_the_silence_timeout(
     let cluster = Cluster::start(setup).await;
     let round = cluster.open_round().await;
     let banks = join_all((1..=7).map(|id| LinkedBank::prepare(&cluster, id))).await;
+    join_all(banks.iter().map(LinkedBank::wait_for_ingest_targets)).await;
     join_all(banks.iter().map(|bank| bank.schedule_outage(50))).await;
     start_clock(&cluster).await;
     let end_outage = async {
