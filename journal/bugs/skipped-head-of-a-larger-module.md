@@ -10,6 +10,8 @@
 
 **Failed attempt:** the first fix applied those loads to unlinked weights, and across the banks of a process. A model tester showed that the load of an unrelated encoder then discarded a trained head, and that a copy of a module still published a private one.
 
+**Second gap:** another model tester showed that the head was still published if the loaded module had been freed, since its load went with it. A module's load with `skip` is now kept like that of a dict, and a load through another `Model` can only add to the refused names.
+
 **Cost:** such copies are refused, also where sending all of them was right.
 
 **Test:** `test_a_module_submits_what_its_submodules_have_loaded`, `test_a_copy_of_a_partly_loaded_module_or_of_another_is_refused` and `test_a_copy_is_refused_after_a_skip_through_another_model_object` in `python/tests/test_equivalence.py`.

@@ -57,7 +57,7 @@ _modules: dict[int, _ModuleState] = {}
 """The modules that have received a model and still exist, by their id."""
 _trees: dict[Hashable, TreeHistory] = {}
 _tree_loads: dict[str, dict[Hashable, Load]] = {}
-"""The distinct loads into dicts, for the hashes of the models that were loaded last."""
+"""The distinct loads into dicts or with `skip`, for the hashes of the last loaded models."""
 _MAX_TREE_MODEL_COUNT = 8
 
 
@@ -136,6 +136,9 @@ def load_model(
     else:
         state.history.record_load(native, origin, loaded.values())
         state.load = load
+        # Its weights can outlive the module, and what it has skipped must stay known.
+        if load.skipped_names or load.unloaded_names:
+            _record_tree_load(replace(load, conversion=None))
     if has_shards and origin and origin.training_round:
         start_agreement(origin.training_round)
     return load

@@ -40,7 +40,7 @@ def encode_trained(
         # load into a dict is a copy that shares its `matches`.
         own_matches = {id(load.matches) for load in own_loads}
         others = [it for it in bank_loads if it.is_trainable and id(it.matches) not in own_matches]
-        unclear_names = _list_unloaded_names([*loads, *others])
+        unclear_names = _list_unloaded_names(loads) | _list_unloaded_names([*loads, *others])
         unclear_names.update(*(load.skipped_names for load in others))
         _check_skipped_names(matcher, [], (unclear_names & submitted_names) - skipped_names, False)
     # What was skipped for a frozen reference says nothing about the weights of another module.

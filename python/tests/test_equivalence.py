@@ -4,6 +4,7 @@ These tests need no cluster.
 """
 
 import copy
+import gc
 import io
 import itertools
 from collections import namedtuple
@@ -208,7 +209,7 @@ def test_a_tree_with_a_private_head_is_submitted_beside_a_second_tree(write_mode
         encode_submission(model, create_variables(6))
 
 
-@pytest.mark.parametrize("receiver", ["module", "tree", "encoder"])
+@pytest.mark.parametrize("receiver", ["module", "freed module", "tree", "encoder"])
 def test_a_copy_is_refused_after_a_skip_through_another_model_object(write_model, receiver):
     network = create_network("plain")
     native, state = write_model(network)._native, copy.deepcopy(network.state_dict())
@@ -217,8 +218,10 @@ def test_a_copy_is_refused_after_a_skip_through_another_model_object(write_model
         return proofgate.Model(native, Origin(SimpleNamespace(get_key=lambda: bank_key), 1))
 
     encoder = {name: tensor for name, tensor in state.items() if not name.startswith("head")}
-    target = {"module": network, "tree": state, "encoder": encoder}[receiver]
-    create_model(receiver).load_into(target, skip="head.*")
+    targets = {"module": network, "freed module": copy.deepcopy(network)}
+    targets |= {"tree": state, "encoder": encoder}
+    create_model(receiver).load_into(targets.pop(receiver), skip="head.*")
+    gc.collect()
     trained = copy.deepcopy(state) | {"head.bias": torch.full((2,), 7.0)}
     with pytest.raises(proofgate.InvalidTensorError, match='has skipped "head.bias"'):
         encode_submission(model := create_model(receiver), trained)
