@@ -372,6 +372,34 @@ async fn uploads_that_fall_silent_together_are_awaited_past_the_silence_timeout(
     cluster.assert_no_exits();
 }
 
+/// The outage is shorter than the body window, and older than a new leader can detect.
+#[tokio::test]
+#[should_panic(expected = "known issue: a new leader has not awaited a shared outage")]
+async fn known_issue_shared_outage_is_awaited_after_a_change_of_the_leader() {
+    let mut setup = create_setup(120_000, 4);
+    setup.settings.min_upload_rate = 10_000;
+    let cluster = Cluster::start(setup).await;
+    let round = cluster.open_round().await;
+    let banks = join_all((1..=7).map(|id| LinkedBank::prepare(&cluster, id))).await;
+    join_all(banks.iter().map(LinkedBank::wait_for_ingest_targets)).await;
+    join_all(banks.iter().map(|bank| bank.schedule_outage(50))).await;
+    start_clock(&cluster).await;
+    let end_outage = async {
+        cluster.wait_for_alarm("uploads_silent", None).await;
+        round.wait_for_phase(Phase::Closed).await;
+        cluster.kill_nodes(&[cluster.wait_for_leader().await]);
+        cluster.wait_for_leader().await;
+        sleep(Duration::from_secs(15)).await;
+        banks.iter().for_each(|bank| bank.link.end_outage());
+    };
+    let sends = banks.iter().map(|bank| bank.bank.send(&bank.prepared));
+    let (results, ()) = tokio::join!(join_all(sends), end_outage);
+    assert!(
+        results.iter().all(Result::is_ok),
+        "known issue: a new leader has not awaited a shared outage"
+    );
+}
+
 /// The bank's polls stand for those between its calls to failed nodes, which take twice the silence limit.
 #[tokio::test]
 async fn bank_that_polls_is_awaited_although_no_byte_of_its_body_arrives() {
