@@ -20,7 +20,7 @@ use tokio::{
 use crate::{
     Session,
     failover::compute_backoff,
-    upload_flow::{CallProgress, Flow, RateSampler},
+    upload_flow::{CallProgress, RateSampler},
     upload_record::UploadRecord,
     upload_targets::{NextStep, UploadTargets},
 };
@@ -28,6 +28,9 @@ use crate::{
 const MIN_PACED_CHUNK_COUNT: usize = 20;
 /// One node may lie, so an error that every honest node would return ends the upload only from a second one.
 const CONFIRMING_NODE_COUNT: u32 = 2;
+/// Congestion causes pauses of many seconds, and a new call discards the node's incomplete block. So the timeout
+/// for a pause doubles this many times, to 32 s, well below the time after which a node ends an idle upload.
+const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 5;
 
 /// The uploads of one submission.
 #[derive(Default)]
@@ -69,6 +72,8 @@ struct UploadState {
     call_count: u32,
     mismatch_count: u32,
     denial_count: u32,
+    /// The number of connections that were replaced although statuses arrived on them.
+    blocked_connection_count: u32,
 }
 
 struct CallReader<'a> {
@@ -124,6 +129,7 @@ impl Session {
                 call_count: 0,
                 mismatch_count: 0,
                 denial_count: 0,
+                blocked_connection_count: 0,
             }),
             changed: Notify::new(),
         };
@@ -295,25 +301,25 @@ impl BankUpload<'_> {
             let UploadStatus::InProgress { credit, partners } = status else {
                 return;
             };
-            let mut flow = None;
             progress.send_modify(|progress| {
-                let backoff = &mut self.record.lock().backoff;
-                flow = progress.record_status(credit.unwrap_or_default(), round_trip, backoff);
+                (progress.has_status, progress.credit) = (true, credit.unwrap_or_default());
             });
             let (latest, now) = (*progress.borrow(), Instant::now());
             let elapsed = now - std::mem::replace(&mut observed_at, now);
             let remaining = self.get_body_window().map_or(Duration::MAX, |it| it.0);
             let rate =
                 sampler.record_status(&latest, byte_count, elapsed.min(STALL_TIMEOUT), remaining);
-            if latest.is_stalled {
-                // An outage is no evidence of a slow path.
+            // An outage is no evidence of a slow path. Nor is the rate of a later call: after an outage of a
+            // shared link, all its banks repeat a block at once.
+            let is_too_slow = if !is_first || latest.has_waited(STALL_TIMEOUT + round_trip) {
                 sampler = RateSampler::default();
-            } else if rate.is_some_and(|rate| self.should_move(end_offset, rate)) {
-                flow = Some(Flow::TooSlow);
-            }
+                false
+            } else {
+                rate.is_some_and(|rate| self.should_move(end_offset, rate))
+            };
             let targets = &mut self.state.lock().targets;
-            if let Some(flow) = flow {
-                targets.record_flow(node, flow);
+            if is_too_slow {
+                targets.record_slow_path(node);
             }
             targets.record_status(node, *credit, partners, now);
             self.changed.notify_one();
@@ -363,7 +369,13 @@ impl BankUpload<'_> {
                 connection.replace_if_silent().await;
                 continue;
             }
-            (connection.replace_unless(|| !progress.borrow().is_stalled)).await;
+            let doubling_count = self.state.lock().blocked_connection_count;
+            let idle_timeout = (STALL_TIMEOUT + connection.get_round_trip())
+                * (1 << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT));
+            let has_recovered = || !progress.borrow().has_waited(idle_timeout);
+            if connection.replace_unless(has_recovered).await {
+                self.state.lock().blocked_connection_count += 1;
+            }
         }
     }
 }

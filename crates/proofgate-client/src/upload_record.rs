@@ -11,7 +11,7 @@ use proofgate_transport::Endpoint;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::{upload_flow::TimeoutBackoff, upload_targets::Holder};
+use crate::upload_targets::Holder;
 
 const FILE_NAME: &str = "upload.json";
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,7 +40,6 @@ pub(crate) struct UploadRecord {
     longest_silence: Duration,
     /// Whether an upload has called a further node because it was too slow.
     pub has_left_slow_path: bool,
-    pub backoff: TimeoutBackoff,
 }
 
 impl UploadRecord {

@@ -1,8 +1,8 @@
 //! Decides which nodes an upload calls, and when. It does no I/O.
 //!
-//! A node sends a status every 250 ms, however slowly the bytes reach it. While no node that the bytes reach
-//! does, further nodes are called, and each call keeps reconnecting. The node that has most of the body wins, so a
-//! bank that returns from an outage does not start again at a node that merely answered first.
+//! A node sends a status every 250 ms, however slowly the bytes reach it. While none does, further nodes are
+//! called, and each call keeps reconnecting. The node that has most of the body wins, so a bank that returns from
+//! an outage does not start again at a node that merely answered first.
 
 use std::time::Duration;
 
@@ -14,8 +14,6 @@ use proofgate_dataplane::body::BLOCK_BYTES;
 use proofgate_proto::upload::Credit;
 use proofgate_transport::Endpoint;
 use tokio::time::Instant;
-
-use crate::upload_flow::Flow;
 
 /// The fallback follows this many other nodes, so that a bank reaches it before it counts as silent.
 const FALLBACK_INDEX: usize = 2;
@@ -36,10 +34,8 @@ struct Target {
     held_bytes: u64,
     /// Whether the placement sends the bank elsewhere, so that the node is called only if another is unreachable.
     is_fallback: bool,
-    /// It outlasts a reconnection, whose first statuses cannot show it yet.
-    flow: Flow,
-    /// The number of times that it has become `Blocked` since bytes last reached it. Others are called first.
-    blocked_count: u32,
+    /// Whether the body would miss its window on the path to the node.
+    is_too_slow: bool,
     state: CallState,
 }
 
@@ -89,8 +85,7 @@ impl UploadTargets {
                     endpoint: endpoint.clone(),
                     held_bytes,
                     is_fallback,
-                    flow: Flow::Advancing,
-                    blocked_count: 0,
+                    is_too_slow: false,
                     state: CallState::Idle,
                 });
             }
@@ -125,8 +120,7 @@ impl UploadTargets {
             stall_times.len() >= FALLBACK_INDEX
                 && self.targets[index].endpoint.principal == coordinator
         };
-        let get_rank = |&index: &usize| (self.targets[index].blocked_count, !is_due(index));
-        let Some(index) = idle.min_by_key(get_rank) else {
+        let Some(index) = idle.min_by_key(|&index| !is_due(index)) else {
             // A node that has answered with an error may have recovered, which a new upload finds out.
             let has_failure = self.targets.iter().any(|it| it.state == CallState::Failed);
             return match latest.map(|time| time + STALL_TIMEOUT) {
@@ -140,7 +134,7 @@ impl UploadTargets {
             STALL_TIMEOUT if latest.is_some() => UPLOAD_HEDGE_INTERVAL,
             timeout => timeout,
         };
-        self.targets[index].flow = Flow::Advancing;
+        self.targets[index].is_too_slow = false;
         self.targets[index].state = CallState::Running {
             stalls_at: now + timeout,
             has_status: false,
@@ -148,17 +142,10 @@ impl UploadTargets {
         NextStep::Call(endpoint)
     }
 
-    /// Records how the bytes reach `node`. Unless they advance, its statuses do not keep its call from stalling.
-    pub fn record_flow(&mut self, node: Principal, flow: Flow) {
-        if let Some(index) = self.find_running(node)
-            && self.targets[index].flow != Flow::TooSlow
-        {
-            let target = &mut self.targets[index];
-            match flow {
-                Flow::Blocked => target.blocked_count += u32::from(target.flow != flow),
-                Flow::Advancing | Flow::TooSlow => target.blocked_count = 0,
-            }
-            target.flow = flow;
+    /// Records that the path to `node` is too slow, so that its statuses no longer keep its call from stalling.
+    pub fn record_slow_path(&mut self, node: Principal) {
+        if let Some(index) = self.find_running(node) {
+            self.targets[index].is_too_slow = true;
         }
     }
 
@@ -176,7 +163,7 @@ impl UploadTargets {
         };
         let target = &mut self.targets[index];
         target.held_bytes = credit.map_or(target.held_bytes, |it| it.received_bytes);
-        if target.flow != Flow::Advancing {
+        if target.is_too_slow {
             return;
         }
         let held_bytes = target.held_bytes;
@@ -238,7 +225,7 @@ impl UploadTargets {
     pub fn list_unreachable(&self, callee: Principal, now: Instant) -> Vec<Principal> {
         let preferred = (self.targets.iter()).take_while(|it| it.endpoint.principal != callee);
         let stalled = preferred.filter(|it| it.get_stall_time().is_some_and(|time| time <= now));
-        let unreachable = stalled.filter(|it| it.flow != Flow::TooSlow);
+        let unreachable = stalled.filter(|it| !it.is_too_slow);
         unreachable.map(|it| it.endpoint.principal).collect()
     }
 
@@ -266,8 +253,7 @@ impl UploadTargets {
                     endpoint: partner.clone(),
                     held_bytes: written_bytes,
                     is_fallback: false,
-                    flow: Flow::Advancing,
-                    blocked_count: 0,
+                    is_too_slow: false,
                     state: CallState::Idle,
                 }),
                 None => {}
@@ -371,42 +357,6 @@ mod tests {
         assert!(targets.is_far_behind(other) && !targets.is_far_behind(holder));
         targets.record_status(holder, create_credit(800_000), &[], end);
         assert!(targets.is_running(holder) && !targets.is_running(other));
-    }
-
-    /// Each node that is called sends statuses, and those of the first two show that no byte arrives.
-    #[test]
-    fn upload_passes_nodes_whose_statuses_arrive_while_its_bytes_do_not() {
-        let ((nodes, mut targets), start) = (create_targets(), Instant::now());
-        let mut called_at = [None; 6];
-        for now in (0..40).map(|step| start + 250 * step * MILLISECOND) {
-            if let NextStep::Call(node) = targets.choose_next_step(nodes[5].principal, now) {
-                called_at[nodes.iter().position(|it| *it == node).unwrap()] = Some(now);
-            }
-            for (index, node) in nodes.iter().enumerate() {
-                if index < 2 && called_at[index].is_some_and(|time| now >= time + STALL_TIMEOUT) {
-                    targets.record_flow(node.principal, Flow::Blocked);
-                }
-                targets.record_status(node.principal, create_credit(0), &[], now);
-            }
-        }
-        let running: Vec<_> = (0..6)
-            .filter(|&index| targets.is_running(nodes[index].principal))
-            .collect();
-        assert!(matches!(running[..], [index] if index >= 2), "{running:?}");
-    }
-
-    #[test]
-    fn node_that_was_blocked_gets_its_whole_timeout_once_all_others_were_blocked() {
-        let ((nodes, mut targets), mut now) = (create_targets(), Instant::now());
-        for node in nodes.iter().chain(&nodes[..1]) {
-            let step = targets.choose_next_step(nodes[5].principal, now);
-            assert_eq!(step, NextStep::Call(node.clone()));
-            targets.record_status(node.principal, create_credit(0), &[], now);
-            let step = targets.choose_next_step(nodes[5].principal, now);
-            now += STALL_TIMEOUT;
-            assert_eq!(step, NextStep::WaitUntil(now));
-            targets.record_flow(node.principal, Flow::Blocked);
-        }
     }
 
     #[test]
