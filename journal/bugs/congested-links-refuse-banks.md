@@ -4,7 +4,7 @@ Found by a model tester. When the banks' side of one or all ingest nodes was too
 
 **Cause.** A wait for the socket counted as the bank's slowness, and a bank never left a node that sent statuses.
 
-**Fix.** A bank that would miss its window calls another node, once. The window pauses while most of the round's banks are slow together at about the service's highest rate,
+**Fix.** A bank that would miss its window [at twice the rate of its first call](outage-of-a-shared-link-moves-uploads.md) calls another node, once. The window pauses while most of the round's banks are slow together at about the service's highest rate,
 and then for as long as a node stays saturated.
 
 **Rejected.** A pause for three slow uploads at one node: three hostile banks would hold every round for 10 minutes. A handover by the node or the leader: the same banks could take

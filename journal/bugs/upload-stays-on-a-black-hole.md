@@ -1,14 +1,16 @@
 # Upload stays on a black hole
 
-Found by a model tester. With large packets to one ingest node dropped, its banks got `body_missing` although seven nodes were reachable.
+Open, as in 0.3. Found by a model tester. With large packets to one ingest node dropped, its banks got `body_missing` although seven nodes were reachable.
 
-**Cause.** Each status renewed the call, even one that said that no byte was arriving. The bank only reconnected to the same node.
+**Cause.** Each status renews the call, even one that says that no byte is arriving. The bank only reconnects to the same node.
 
-**Fix.** Such a node's statuses neither delay nor cancel the calls to others, until a byte reaches it. That outlasts the call, since a new call's first statuses look healthy, and two
-such nodes would otherwise take turns.
+**Failed attempts.** Both were undone, since an outage or a congestion of a shared link is more common than this fault.
 
-**Test.** `bank_paths::upload_leaves_a_path_that_drops_large_packets`, `upload_targets::tests::upload_passes_nodes_*`.
+1. After a pause of 1 s, a node's statuses neither delayed nor canceled the calls to others, until a byte reached it. That [broke uploads on congested links](congestion-moves-uploads-endlessly.md).
+2. Only a call of which nothing had arrived counted as blocked. That still [repeated more bytes than 0.3 after an outage](outage-of-a-shared-link-moves-uploads.md). It also missed a black hole that begins during a call:
+   a TLS handshake has a full-size packet too, so the replacement connection never opened.
 
-**Cost.** A bank whose own upstream fails calls further nodes, as one whose whole link fails does.
+**Not tried.** Calling a further node once the replacement connection has failed to open for several seconds while statuses still arrive.
 
-This fix broke uploads on congested links; [congestion-moves-uploads-endlessly.md](congestion-moves-uploads-endlessly.md) narrows it.
+**Test.** `bank_paths::known_issue_upload_leaves_a_path_that_drops_large_packets`. The earlier test began the black hole before the call, and passes without either attempt.
+It remains as `upload_leaves_a_path_that_drops_its_request`.

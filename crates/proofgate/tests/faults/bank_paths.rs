@@ -3,25 +3,27 @@
 use std::time::Duration;
 
 use proofgate_core::Role;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
-use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_for};
+use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_for, wait_until};
 
 #[derive(Clone, Copy)]
 enum PathFault {
+    /// It begins before the call, so the request is dropped with the first bytes of the body.
     BlackHole,
+    BlackHoleDuringCall,
     Congestion,
+}
+
+define_tests! {
+    upload_leaves_a_path_that_drops_its_request: leave_path(PathFault::BlackHole);
+    upload_leaves_a_path_that_is_too_slow_for_the_body_window: leave_path(PathFault::Congestion);
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue: the upload stays on a path that drops large packets")]
 async fn known_issue_upload_leaves_a_path_that_drops_large_packets() {
-    leave_path(PathFault::BlackHole).await;
-}
-
-#[tokio::test]
-async fn upload_leaves_a_path_that_is_too_slow_for_the_body_window() {
-    leave_path(PathFault::Congestion).await;
+    leave_path(PathFault::BlackHoleDuringCall).await;
 }
 
 /// The clock is held. The congested path needs 20 s for the body, whose window ends after about 7 s.
@@ -41,15 +43,28 @@ async fn leave_path(fault: PathFault) {
     })
     .await;
     let address = Some(target.address.clone());
-    match fault {
-        PathFault::BlackHole => link.state.lock().black_hole_address = address,
-        PathFault::Congestion => link.state.lock().congested_address = address,
-    }
     let send = run_with_timeout("a receipt", bank.send(&prepared));
     match fault {
-        PathFault::BlackHole => (timeout(Duration::from_secs(15), send).await)
-            .expect("known issue: the upload stays on a path that drops large packets"),
-        PathFault::Congestion => send.await,
+        PathFault::BlackHole => {
+            link.state.lock().black_hole_address = address;
+            send.await
+        }
+        PathFault::BlackHoleDuringCall => {
+            let start_black_hole = async {
+                let has_sent_block = async || link.state.lock().sent_bytes > 300_000;
+                wait_until("the first block", has_sent_block).await;
+                link.state.lock().black_hole_address = address;
+                sleep(Duration::from_secs(10)).await;
+            };
+            tokio::select! {
+                result = send => result,
+                () = start_black_hole => panic!("known issue: the upload stays on a path that drops large packets"),
+            }
+        }
+        PathFault::Congestion => {
+            link.state.lock().congested_address = address;
+            send.await
+        }
     }
     .unwrap();
     let body_length = prepared.load_submission().await.unwrap().body.len();
