@@ -57,6 +57,16 @@ def _list_code_names(code: Any) -> Iterator[str]:
         yield from _list_code_names(constant)
 
 
+def list_wrapped_states(model: Any) -> list[dict[str, Any]]:
+    """Return the state variables of each `JaxLayer` or `FlaxLayer`, as a tree under its name."""
+    # The name of the class would not do: on the JAX backend, every layer has a base `JaxLayer`.
+    return [
+        {layer.name: layer.state}
+        for layer in model._flatten_layers()
+        if hasattr(layer, "call_fn") and hasattr(layer, "state")
+    ]
+
+
 def list_wrapped_modules(model: Any) -> dict[str, Any]:
     """Return the PyTorch module of each `TorchModuleWrapper`, by the prefix of its names."""
     wrappers = [

@@ -1,6 +1,7 @@
 """Loads a model into a module, and records what `submit` must know about that module."""
 
 import hashlib
+import itertools
 import weakref
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, replace
@@ -24,6 +25,8 @@ from proofgate.errors import InvalidTensorError
 class Load:
     """What one call of `load_into` has found in its module, and done to it."""
 
+    index: int
+    """The number of earlier loads in this process."""
     model_hash: str
     bank_key: str | None
     module_id: int
@@ -59,6 +62,7 @@ _trees: dict[Hashable, TreeHistory] = {}
 _tree_loads: dict[str, dict[Hashable, Load]] = {}
 """The distinct loads into dicts or with `skip`, for the hashes of the last loaded models."""
 _MAX_TREE_MODEL_COUNT = 8
+_load_indices = itertools.count()
 
 
 def load_model(
@@ -115,6 +119,7 @@ def load_model(
     untrainable_names = matches.keys() & (source.quantized_names | source.offloaded.keys())
     dtypes = {name: get_narrow_dtype(source.tensors[each]) for each, name in loaded.items()}
     load = Load(
+        next(_load_indices),
         model_hash,
         origin.bank.get_key() if origin else None,
         id(module),
@@ -132,13 +137,16 @@ def load_model(
     if is_tree:
         kept = _digest_statistics(matcher, read_source(module), loaded) if keep_statistics else None
         tree_history.record_load(native, loaded.values(), kept)
-        _record_tree_load(load)
+        skipped_names = frozenset(load.skipped_names | load.unloaded_names)
+        _record_tree_load(load, (load.bank_key, frozenset(load.local_names), skipped_names))
     else:
         state.history.record_load(native, origin, loaded.values())
+        if state.load and state.load.model_hash == model_hash:
+            _tree_loads.get(model_hash, {}).pop(state.load.index, None)
         state.load = load
         # Its weights can outlive the module, and what it has skipped must stay known.
         if load.skipped_names or load.unloaded_names:
-            _record_tree_load(replace(load, conversion=None))
+            _record_tree_load(replace(load, conversion=None), load.index)
     if has_shards and origin and origin.training_round:
         start_agreement(origin.training_round)
     return load
@@ -150,12 +158,7 @@ def find_module_loads(weights: Any, source: Source, model_hash: str) -> list[Loa
     They belong to the module that they are, or to those with which they share the most tensors.
     Their remaining tensors can belong to further modules, as if each submodule was loaded alone.
     """
-    modules = {
-        state.load: module
-        for state in list(_modules.values())
-        if state.load and state.load.model_hash == model_hash
-        if (module := state.reference()) is not None
-    }
+    modules = _list_loaded_modules(model_hash)
     if loads := [load for load, module in modules.items() if module is weights]:
         return loads
     identities = set(filter(None, map(identify_memory, source.tensors.values())))
@@ -171,6 +174,19 @@ def find_module_loads(weights: Any, source: Source, model_hash: str) -> list[Loa
     return loads
 
 
+def find_later_loads(loads: Sequence[Load], source: Source) -> list[Load]:
+    """Return the loads after `loads` into a submodule or a wrapper of the module of `source`."""
+    last_load = max(loads, key=lambda load: load.index)
+    identities = set(map(identify_memory, source.tensors.values()))
+    return [
+        load
+        for load, module in _list_loaded_modules(last_load.model_hash).items()
+        if load.index > last_load.index and hasattr(module, "parameters")
+        if (own := set(filter(None, map(identify_memory, module.parameters()))))
+        if own <= identities
+    ]
+
+
 def list_bank_loads(bank_key: str | None, model_hash: str) -> list[Load]:
     """Return a bank's loads of the model with `model_hash`, through any `Model` object."""
     loads = [state.load for state in list(_modules.values()) if state.load]
@@ -178,10 +194,18 @@ def list_bank_loads(bank_key: str | None, model_hash: str) -> list[Load]:
     return [load for load in loads if (load.bank_key, load.model_hash) == (bank_key, model_hash)]
 
 
-def _record_tree_load(load: Load) -> None:
+def _list_loaded_modules(model_hash: str) -> dict[Load, Any]:
+    return {
+        state.load: module
+        for state in list(_modules.values())
+        if state.load and state.load.model_hash == model_hash
+        if (module := state.reference()) is not None
+    }
+
+
+def _record_tree_load(load: Load, key: Hashable) -> None:
     loads = _tree_loads[load.model_hash] = _tree_loads.pop(load.model_hash, {})
-    skipped_names = frozenset(load.skipped_names | load.unloaded_names)
-    loads[load.bank_key, frozenset(load.local_names), skipped_names] = replace(load, tree=None)
+    loads[key] = replace(load, tree=None)
     if len(_tree_loads) > _MAX_TREE_MODEL_COUNT:
         del _tree_loads[next(iter(_tree_loads))]
 

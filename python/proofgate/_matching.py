@@ -73,9 +73,7 @@ class Matcher:
             )
         if order is None or not (source.is_positional or (is_model_a_list and source.is_ordered)):
             return {name: matches[name] for name in local_names if name in matches}
-        if len(local_names) != len(order):
-            local_names = [name for name in local_names if not matches_pattern(name, skip)]
-            order = [name for name in order if not matches_pattern(name, skip)]
+        local_names, order = _select_paired_names(local_names, order, skip)
         if len(local_names) != len(order):
             unpaired = local_names[len(order) :] or order[len(local_names) :]
             raise InvalidTensorError(
@@ -186,6 +184,31 @@ def list_tied_names(source: Source, matches: Mapping[str, str]) -> set[str]:
 
 def is_counter(name: str) -> bool:
     return name.endswith("num_batches_tracked")
+
+
+def _select_paired_names(
+    local_names: list[str], names: list[str], skip: Sequence[str]
+) -> tuple[list[str], list[str]]:
+    """Return the names that pair by position, without those in `skip` that only one side has."""
+    sides = local_names, names
+    local_rest, rest = ([it for it in each if not matches_pattern(it, skip)] for each in sides)
+    if len(local_names) != len(names):
+        return local_rest, rest
+    local_indices, indices = (
+        {index for index, name in enumerate(each) if matches_pattern(name, skip)} for each in sides
+    )
+    if local_indices <= indices or indices <= local_indices:
+        return sides
+    local_keys, keys = (
+        [re.sub(r"^sequential(_\d+)?/", "", name) for name in each] for each in (local_rest, rest)
+    )
+    if local_keys != keys:
+        raise InvalidTensorError(
+            f"skip matches {format_names([local_names[it] for it in sorted(local_indices)])} in the"
+            f" module, and {format_names([names[it] for it in sorted(indices)])} at other positions"
+            " in the model; give the layers the names that they have in the model"
+        )
+    return local_rest, rest
 
 
 def _check_order(local_names: Sequence[str], names: Sequence[str]) -> None:

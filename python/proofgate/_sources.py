@@ -11,7 +11,12 @@ import numpy as np
 
 from proofgate._adapters import find_adapter_aliases, find_peft_model
 from proofgate._extra_state import is_extra_state, list_extra_tensors
-from proofgate._keras import classify_variables, is_keras_model, list_wrapped_modules
+from proofgate._keras import (
+    classify_variables,
+    is_keras_model,
+    list_wrapped_modules,
+    list_wrapped_states,
+)
 from proofgate._storage import (
     OffloadedTensor,
     find_offloaded_tensors,
@@ -185,9 +190,15 @@ def _has_infinity(source: Source, name: str) -> bool:
 def _read_keras_model(model: Any) -> Source:
     # Generated layer names, such as dense_3, depend on what the process has built before.
     source = Source({}, is_positional=True)
+    # Keras only numbers the variables of a wrapped JAX module. Their keys show the variances.
+    state_names = {
+        id(parent[key]): name
+        for state in list_wrapped_states(model)
+        for name, (parent, key) in iterate_leaves(state)
+    }
     entries = zip(model.weights, model.get_weights(), classify_variables(model), strict=True)
     for index, (variable, array, kind) in enumerate(entries):
-        name = getattr(variable, "path", variable.name)
+        name = state_names.get(id(variable), getattr(variable, "path", variable.name))
         if name in source.tensors:
             name = f"{index}/{name}"
         source.tensors[name] = array

@@ -4,7 +4,7 @@ import logging
 from collections.abc import Sequence
 from typing import Any
 
-from proofgate._loading import Load, find_module_loads
+from proofgate._loading import Load, find_later_loads, find_module_loads
 from proofgate._matching import Matcher, is_counter, list_tied_names
 from proofgate._names import format_names, match_names
 from proofgate._precision import restore_training_dtypes
@@ -35,14 +35,16 @@ def encode_trained(
     submitted_names = set(matches.values())
     if module_loads:
         skipped_names |= _list_unloaded_names(loads)
+        others = find_later_loads(loads, source)
+        unclear_names = _list_unloaded_names(others)
     else:
-        # Nothing links the weights to a submodule, or to a load through another `Model`. A recorded
-        # load into a dict is a copy that shares its `matches`.
-        own_matches = {id(load.matches) for load in own_loads}
-        others = [it for it in bank_loads if it.is_trainable and id(it.matches) not in own_matches]
+        # Nothing links the weights to a submodule, or to a load under other names or through
+        # another `Model`. A recorded load into a dict is a copy with the same `index`.
+        indices = {load.index for load in loads}
+        others = [it for it in bank_loads if it.is_trainable and it.index not in indices]
         unclear_names = _list_unloaded_names(loads) | _list_unloaded_names([*loads, *others])
-        unclear_names.update(*(load.skipped_names for load in others))
-        _check_skipped_names(matcher, [], (unclear_names & submitted_names) - skipped_names, False)
+    unclear_names.update(*(load.skipped_names for load in others))
+    _check_skipped_names(matcher, [], (unclear_names & submitted_names) - skipped_names, False)
     # What was skipped for a frozen reference says nothing about the weights of another module.
     is_trained_module_known = bool(module_loads) or all(load.is_trainable for load in loads)
     _check_skipped_names(matcher, loads, skipped_names & submitted_names, is_trained_module_known)

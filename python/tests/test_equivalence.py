@@ -234,6 +234,43 @@ def test_a_copy_is_refused_after_a_skip_through_another_model_object(write_model
     np.testing.assert_array_equal(submitted["head.bias"], state["head.bias"])
 
 
+def test_a_copy_is_refused_after_a_skip_under_other_names(write_model):
+    model = write_model(create_variables(1))
+    model.load_into(reference := create_variables(0))
+    model.load_into(parameters := create_variables(5)["params"], skip="*head.*")
+    with pytest.raises(proofgate.InvalidTensorError, match='has skipped "params.head.kernel"'):
+        encode_submission(model, {"params": copy.deepcopy(parameters)})
+    assert encode_submission(model, reference)["params.head.kernel"][0, 0] == 1
+
+
+@pytest.mark.parametrize("form", ["module", "state"])
+@pytest.mark.parametrize("receiver", ["submodule", "wrapper"])
+def test_a_loaded_module_is_refused_after_a_skip_for_its_tensors(write_model, receiver, form):
+    initial, network = (create_network("plain") for _ in range(2))
+    del initial.base, network.base
+    model, weights = write_model(initial), FORMS[form](network, network)
+    model.load_into(network)
+    target = network.body if receiver == "submodule" else nn.DataParallel(network)
+    model.load_into(target, skip="head.*")
+    with pytest.raises(proofgate.InvalidTensorError, match='has skipped "head.bias"'):
+        encode_submission(model, weights)
+    model.load_into(network, skip="head.*")
+    network.head.bias.data.fill_(7)
+    np.testing.assert_equal(encode_submission(model, network)["head.bias"], model["head.bias"])
+    model.load_into(network)
+    network.head.bias.data.fill_(7)
+    assert encode_submission(model, network)["head.bias"][0] == 7
+
+
+def test_a_later_load_of_a_module_replaces_its_skip(write_model):
+    network = create_network("plain")
+    model = write_model(network)
+    proofgate.Model(model._native).load_into(network, skip="head.*")
+    model.load_into(network)
+    network.head.bias.data.fill_(7)
+    assert encode_submission(model, copy.deepcopy(network.state_dict()))["head.bias"][0] == 7
+
+
 def test_changed_arrays_are_not_loaded(write_model):
     initial, network = nn.Linear(2, 2), nn.Linear(2, 2)
     model = write_model(initial)
@@ -382,6 +419,30 @@ def test_a_tree_gets_the_statistics_first_and_then_keeps_what_a_module_does(
         model.load_into(trained, keep_statistics=keep_statistics)
         assert trained["batch_stats"]["mean"][0] == (9 if keep_statistics else 5)
         assert trained["count"] == 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dict may be another than before")
+@pytest.mark.parametrize(("scope", "keep_statistics"), [("batch_stats", False), ("norm", True)])
+def test_known_issue_a_tree_keeps_its_excluded_statistics(write_model, scope, keep_statistics):
+    def create_scoped_tree(value):
+        return {"kernel": np.ones((2, 2), "f4"), scope: create_tree(value)["batch_stats"]}
+
+    model = write_model(create_scoped_tree(1), f"{scope}.*")
+    model.load_into(create_scoped_tree(1), keep_statistics=keep_statistics)
+    model.load_into(trained := create_scoped_tree(9), keep_statistics=keep_statistics)
+    assert trained[scope]["mean"][0] == 9
+
+
+def test_a_tree_keeps_the_counters_of_stacked_layers(write_model):
+    def create_stack_tree(count):
+        counters = {"rngs": {"count": np.full(3, count, "u4")}, "count": np.full(3, count, "i8")}
+        return {"kernel": np.ones((3, 2, 2), "f4"), "dropout": counters}
+
+    model = write_model(create_stack_tree(0))
+    model.load_into(create_stack_tree(0))
+    model.load_into(trained := create_stack_tree(4))
+    assert trained["dropout"]["rngs"]["count"].tolist() == [4, 4, 4]
+    assert trained["dropout"]["count"].tolist() == [0, 0, 0]
 
 
 def test_the_statistics_of_a_flattened_tree_are_not_trained(write_model):

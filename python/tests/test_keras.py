@@ -125,6 +125,52 @@ def test_layers_in_another_order_are_refused(write_model):
         write_model(initial).load_into(network)
 
 
+class JaxLayer(keras.layers.Layer):
+    """Stores its state as `keras.layers.JaxLayer` does, which needs JAX as the backend."""
+
+    def __init__(self):
+        super().__init__()
+        mean, var = (self.add_weight((4,), kind, trainable=False) for kind in ("zeros", "ones"))
+        self.call_fn = None
+        self.state = {"batch_stats": {"BatchNorm_0": {"mean": mean, "var": var}}}
+
+    def call(self, rows, training=False):
+        for variable in self.weights if training else ():
+            variable.assign(keras.ops.var(rows, axis=0))
+        return rows
+
+
+def test_the_variance_of_a_wrapped_jax_module_is_a_variance(write_model):
+    model = write_model(network := create_model(layer := JaxLayer()))
+    model.load_into(network)
+    layer.state["batch_stats"]["BatchNorm_0"]["var"].assign(np.full(4, -1.0))
+    with pytest.raises(proofgate.InvalidTensorError, match="BatchNorm_0.var.*variance"):
+        write_model(network)
+
+
+def create_dense_stack(*names):
+    layers = (keras.layers.Dense(4, name=name) for name in names)
+    return keras.Sequential([keras.Input((4,)), *layers])
+
+
+def test_a_skipped_layer_on_each_side_shifts_no_other_layer(write_model):
+    initial = create_dense_stack("first", "second", "head")
+    model, network = write_model(initial), create_dense_stack("own", "first", "second")
+    model.load_into(network, skip=["*own/*", "*head/*"])
+    np.testing.assert_equal(network.get_weights()[2:], initial.get_weights()[:4])
+    network.set_weights([array + 1 for array in network.get_weights()])
+    submitted = {tensor[0]: decode_tensor(*tensor) for tensor in model._encode_trained(network)}
+    for name in model:
+        np.testing.assert_equal(submitted[name], model[name] + ("head" not in name))
+
+
+def test_a_pattern_that_matches_another_position_on_each_side_is_refused(write_model):
+    model = write_model(create_dense_stack("dense", "dense_1", "dense_2"))
+    network = create_dense_stack("dense_1", "dense_2", "dense_3")
+    with pytest.raises(proofgate.InvalidTensorError, match="at other positions"):
+        model.load_into(network, skip="*/dense_2/*")
+
+
 def test_a_layer_that_only_the_bank_has_can_be_skipped(write_model):
     model, network = write_model(create_model()), create_model(keras.layers.Dense(4, name="own"))
     with pytest.raises(proofgate.InvalidTensorError, match="found 4 tensors; expected 2"):

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::annotations::{Annotations, Version};
 use crate::hashed_bytes::HashedBytes;
 use crate::layout::{Entry, Layout, UpdateRule};
-use crate::normalization::{find_normalizations, is_running};
+use crate::normalization::{find_normalizations, is_running, split_name};
 use crate::tensor::{parse_safetensors, read_f32_values};
 use crate::{Dtype, ModelError, Moments, Normalization, TensorView};
 
@@ -124,7 +124,9 @@ impl Model {
     pub fn get_role(&self, name: &str) -> Result<TensorRole, ModelError> {
         let entry = &self.layout.entries[self.layout.find_index(name)?];
         let tensor = self.view_entry(entry);
+        // Stacked layers of Flax NNX have one `count` per layer for each random stream.
         let is_counter = name.ends_with("num_batches_tracked")
+            || (tensor.dtype == Dtype::U32 && split_name(name).1 == "count")
             || (tensor.is_integer() && entry.shape.iter().all(|&length| length == 1));
         Ok(match entry.update_rule {
             UpdateRule::Trained => TensorRole::Trained,

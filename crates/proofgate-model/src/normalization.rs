@@ -154,7 +154,7 @@ fn list_partners(name: &str) -> Vec<Spread> {
 }
 
 /// Splits `name` into its scope, its variable, and the suffix that TensorFlow or Flax NNX appends.
-fn split_name(name: &str) -> (&str, &str, &str) {
+pub(crate) fn split_name(name: &str) -> (&str, &str, &str) {
     let stem = [":0", ".value", "/value"]
         .iter()
         .find_map(|suffix| name.strip_suffix(suffix))
