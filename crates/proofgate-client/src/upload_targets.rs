@@ -162,12 +162,22 @@ impl UploadTargets {
             return;
         };
         let target = &mut self.targets[index];
-        target.held_bytes = credit.map_or(target.held_bytes, |it| it.received_bytes);
+        let held_bytes = credit.map_or(target.held_bytes, |it| it.received_bytes);
+        let is_far_ahead = |bytes: u64| bytes.saturating_sub(held_bytes) > BLOCK_BYTES as u64;
+        let has_lost_bytes =
+            is_far_ahead(target.held_bytes) && credit.is_some_and(|it| it.start_offset == 0);
+        target.held_bytes = held_bytes;
         if target.is_too_slow {
             return;
         }
-        let held_bytes = target.held_bytes;
         target.state = CallState::Idle;
+        // A restarted node has no partial bodies, but its partner still has them.
+        let can_resume = |other: &Target| {
+            other.state == CallState::Idle && !other.is_fallback && is_far_ahead(other.held_bytes)
+        };
+        if has_lost_bytes && self.targets.iter().any(can_resume) {
+            return self.sort_by_held_bytes();
+        }
         let is_better = |other: &Target| other.is_answering(now) && other.held_bytes >= held_bytes;
         if self.targets.iter().any(is_better) {
             return;
@@ -259,6 +269,10 @@ impl UploadTargets {
                 None => {}
             }
         }
+        self.sort_by_held_bytes();
+    }
+
+    fn sort_by_held_bytes(&mut self) {
         (self.targets).sort_by_key(|it| {
             (
                 std::cmp::Reverse(it.held_bytes),
@@ -357,6 +371,20 @@ mod tests {
         assert!(targets.is_far_behind(other) && !targets.is_far_behind(holder));
         targets.record_status(holder, create_credit(800_000), &[], end);
         assert!(targets.is_running(holder) && !targets.is_running(other));
+    }
+
+    #[test]
+    fn node_that_has_lost_its_bytes_is_left_for_the_partner_once() {
+        let ((nodes, mut targets), now) = (create_targets(), Instant::now());
+        let [holder, partner] = [0, 3].map(|index| nodes[index].principal);
+        targets.choose_next_step(holder, now);
+        targets.record_status(holder, create_credit(900_000), &nodes[3..4], now);
+        targets.record_disconnection(holder, now);
+        targets.record_status(holder, create_credit(0), &nodes[3..4], now);
+        let step = targets.choose_next_step(holder, now);
+        assert_eq!(step, NextStep::Call(nodes[3].clone()));
+        targets.record_status(partner, create_credit(0), &nodes[..1], now);
+        assert!(targets.is_running(partner) && !targets.is_running(holder));
     }
 
     #[test]
