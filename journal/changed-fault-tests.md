@@ -66,3 +66,22 @@ The same reviewer checked them by reading.
 | [Odd committees](bugs/open-fork-of-odd-committee.md) | Holds for any quorum: no fix keeps the promised number of crashes |
 | [A wrong mask](bugs/open-wrong-mask.md) | Holds for any rule that counts holders. A subset has one holder more than the crashes that rounds survive, so one match must suffice, with 6 coordinators too. It does not exclude a fix with a new proof |
 | [The sum of an aborted round](bugs/open-sum-of-aborted-round.md), [a lying leader](bugs/open-lying-leader-leaves-banks-out.md) | Hold within Raft and unverifiable masks. Each names a design that would fix it, so they show a cost, not an impossibility |
+
+## A third check, from `b19e7ca` to `81f0d51`
+
+A model reviewer that had written none of these changes read every test that was changed, deleted or renamed. No file in `workloads/` changed, and no limit or seed of a fault test.
+
+| File | Change | Verdict |
+|---|---|---|
+| `faults/bank_networks.rs`, `uploads_that_fall_silent_together_*` | The banks first wait for the placement on ingest nodes | As strict. That is its premise, round time stands still meanwhile, and the assertions are the same. It fails if the leader raises the alarm but does not wait. It no longer meets, by chance, an outage while the banks are sent to other nodes |
+| The same file, `coordinators_take_the_bodies_*` | Its wait became a shared function | As strict: the same code |
+| The same file, `known_issue_shared_outage_*` | New | It fails for its reason, with `body_missing`. With the leader left running, all seven banks get receipts. It would take any other error of a bank for the known issue |
+| `faults/bank_paths.rs`, `upload_leaves_a_path_that_drops_large_packets` | Renamed to `..._drops_its_request` | As strict: the same fault, order and assertions. The new name is right, since it passes without `Blocked` |
+| The same file, `..._too_slow_for_the_body_window` | Its lines moved | As strict. Both tests passed 9 of 9 runs |
+| The same file, `known_issue_upload_leaves_*` | New | It fails for its reason: without the black hole, the receipt arrives within its 10 s |
+| `upload_targets.rs`, `upload_passes_nodes_whose_statuses_arrive_*` and `node_that_was_blocked_*` | Deleted with `Blocked` | **A weaker promise**, with a known issue and [its reason](bugs/upload-stays-on-a-black-hole.md). The changelog and `uploads.md` no longer make it |
+| `upload_flow.rs`, `only_a_call_that_delivered_nothing_is_blocked_and_each_stall_doubles_the_timeout` | Deleted | **Loosened, and restored** by the reviewer as `each_blocked_connection_doubles_*`. It also pinned the doubling up to 32 s, which remains. With a limit of 8 s, `bank_congestion`, `bank_networks` and `bank_paths` pass; with 4 s, `bank_congestion` fails |
+| The same file, `rate_is_the_better_of_two_samples_*` | Expects a factor of 2 instead of 1.25 | As strict: the same inputs, and exact values. It pins **a weaker promise**, with [its reason](bugs/outage-of-a-shared-link-moves-uploads.md): an upload stays on a path with 50 to 80% of the needed rate |
+| `test_equivalence.py`, `test_a_copy_is_refused_after_a_skip_*` | A fourth case, and a garbage collection | Stricter. The new case fails with the Python code of `b19e7ca`, and the other three keep their targets alive |
+
+The new rule that only an upload's first call can be too slow has no test: those three files of fault tests pass without it.

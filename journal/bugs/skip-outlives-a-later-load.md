@@ -6,6 +6,8 @@
 
 **Cause:** The record of the first load stayed beside the second.
 
-**Fix:** A module's load of a model replaces the record of its previous load of that model. A dict has no identity, so its `skip` still counts after an abort, and a copy is refused with the remedy.
+**Fix:** Once a round's model has been loaded, the records of loads through earlier rounds' models no longer count.
 
-**Test:** `test_a_later_load_of_a_module_replaces_its_skip` in `python/tests/test_equivalence.py`.
+**Failed attempt:** any later load of a module replaced its record. A model tester showed that a copy from before that load then published a private head, within one round.
+
+**Test:** `test_a_skip_counts_in_its_round_and_not_after_an_abort` in `python/tests/test_equivalence.py`.

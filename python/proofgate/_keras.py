@@ -58,10 +58,10 @@ def _list_code_names(code: Any) -> Iterator[str]:
 
 
 def list_wrapped_states(model: Any) -> list[dict[str, Any]]:
-    """Return the state variables of each `JaxLayer` or `FlaxLayer`, as a tree under its name."""
+    """Return the state variables of each `JaxLayer` or `FlaxLayer`, as a tree under "state"."""
     # The name of the class would not do: on the JAX backend, every layer has a base `JaxLayer`.
     return [
-        {layer.name: layer.state}
+        {"state": layer.state}
         for layer in model._flatten_layers()
         if hasattr(layer, "call_fn") and hasattr(layer, "state")
     ]

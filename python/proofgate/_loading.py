@@ -4,17 +4,18 @@ import hashlib
 import itertools
 import weakref
 from collections.abc import Hashable, Mapping, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
 
 from proofgate._checkpoints import Conversion, find_conversion
 from proofgate._kept import LoadHistory, Origin, TreeHistory
+from proofgate._keras import is_keras_model
 from proofgate._matching import Matcher
 from proofgate._names import matches_pattern
 from proofgate._ranks import start_agreement
-from proofgate._sources import Source, identify_memory, read_source
+from proofgate._sources import Source, identify_memory, is_torch_module, read_source
 from proofgate._storage import check_ranks_agree, is_sharded
 from proofgate._targets import assign_arrays
 from proofgate._tensors import get_narrow_dtype, is_float, read_array
@@ -29,6 +30,8 @@ class Load:
     """The number of earlier loads in this process."""
     model_hash: str
     bank_key: str | None
+    round_number: int | None
+    """The round that trains the loaded `Model`, if there is one."""
     module_id: int
     tree: Any
     """The dict that was loaded, whose id no other may get while this load is known by it."""
@@ -47,6 +50,8 @@ class Load:
     narrow_dtypes: dict[str, str]
     """The names in the model whose values were rounded to "BF16" or "F16"."""
     is_trainable: bool
+    later_loads: list["Load"] = field(default_factory=list)
+    """The loads with `skip` that have since reached the module through a submodule or a wrapper."""
 
 
 @dataclass
@@ -122,6 +127,7 @@ def load_model(
         next(_load_indices),
         model_hash,
         origin.bank.get_key() if origin else None,
+        origin.ended_round + 1 if origin and origin.training_round else None,
         id(module),
         module if is_tree else None,
         conversion,
@@ -134,19 +140,19 @@ def load_model(
         narrow_dtypes={name: dtype for name, dtype in dtypes.items() if dtype},
         is_trainable=bool(own_source.parameter_names) or not own_source.frozen_names,
     )
+    has_skipped_names = bool(load.skipped_names or load.unloaded_names)
+    if has_skipped_names:
+        _record_later_load(load, module)
     if is_tree:
         kept = _digest_statistics(matcher, read_source(module), loaded) if keep_statistics else None
         tree_history.record_load(native, loaded.values(), kept)
-        skipped_names = frozenset(load.skipped_names | load.unloaded_names)
-        _record_tree_load(load, (load.bank_key, frozenset(load.local_names), skipped_names))
+        _record_tree_load(load)
     else:
         state.history.record_load(native, origin, loaded.values())
-        if state.load and state.load.model_hash == model_hash:
-            _tree_loads.get(model_hash, {}).pop(state.load.index, None)
         state.load = load
         # Its weights can outlive the module, and what it has skipped must stay known.
-        if load.skipped_names or load.unloaded_names:
-            _record_tree_load(replace(load, conversion=None), load.index)
+        if has_skipped_names:
+            _record_tree_load(replace(load, conversion=None))
     if has_shards and origin and origin.training_round:
         start_agreement(origin.training_round)
     return load
@@ -174,24 +180,33 @@ def find_module_loads(weights: Any, source: Source, model_hash: str) -> list[Loa
     return loads
 
 
-def find_later_loads(loads: Sequence[Load], source: Source) -> list[Load]:
-    """Return the loads after `loads` into a submodule or a wrapper of the module of `source`."""
-    last_load = max(loads, key=lambda load: load.index)
-    identities = set(map(identify_memory, source.tensors.values()))
-    return [
-        load
-        for load, module in _list_loaded_modules(last_load.model_hash).items()
-        if load.index > last_load.index and hasattr(module, "parameters")
-        if (own := set(filter(None, map(identify_memory, module.parameters()))))
-        if own <= identities
-    ]
+def list_bank_loads(bank_key: str | None, model_hash: str, own_loads: Sequence[Load]) -> list[Load]:
+    """Return a bank's loads of the model with `model_hash`, through any `Model` object.
 
-
-def list_bank_loads(bank_key: str | None, model_hash: str) -> list[Load]:
-    """Return a bank's loads of the model with `model_hash`, through any `Model` object."""
+    The round after an abort has the same model. Its `own_loads` replace those of earlier rounds.
+    """
+    round_number = max((load.round_number or 0 for load in own_loads), default=0)
     loads = [state.load for state in list(_modules.values()) if state.load]
-    loads += _tree_loads.get(model_hash, {}).values()
+    records = _tree_loads.get(model_hash, {}).values()
+    loads += [it for it in records if it.round_number is None or it.round_number >= round_number]
     return [load for load in loads if (load.bank_key, load.model_hash) == (bank_key, model_hash)]
+
+
+def _record_later_load(load: Load, module: Any) -> None:
+    identities = _identify_tensors(module)
+    for earlier_load, other in _list_loaded_modules(load.model_hash).items():
+        other_identities = _identify_tensors(other)
+        shared = identities & other_identities
+        if other is not module and shared and shared in (identities, other_identities):
+            earlier_load.later_loads.append(replace(load, tree=None, conversion=None))
+
+
+def _identify_tensors(module: Any) -> set[Hashable]:
+    if is_keras_model(module):
+        return set(map(id, module.weights))
+    if is_torch_module(module):
+        return set(filter(None, map(identify_memory, [*module.parameters(), *module.buffers()])))
+    return set(filter(None, map(identify_memory, read_source(module).tensors.values())))
 
 
 def _list_loaded_modules(model_hash: str) -> dict[Load, Any]:
@@ -203,9 +218,10 @@ def _list_loaded_modules(model_hash: str) -> dict[Load, Any]:
     }
 
 
-def _record_tree_load(load: Load, key: Hashable) -> None:
+def _record_tree_load(load: Load) -> None:
     loads = _tree_loads[load.model_hash] = _tree_loads.pop(load.model_hash, {})
-    loads[key] = replace(load, tree=None)
+    skipped_names = frozenset(load.skipped_names | load.unloaded_names)
+    loads[load.bank_key, frozenset(load.local_names), skipped_names] = replace(load, tree=None)
     if len(_tree_loads) > _MAX_TREE_MODEL_COUNT:
         del _tree_loads[next(iter(_tree_loads))]
 

@@ -197,18 +197,24 @@ def _select_paired_names(
     local_indices, indices = (
         {index for index, name in enumerate(each) if matches_pattern(name, skip)} for each in sides
     )
-    if local_indices <= indices or indices <= local_indices:
-        return sides
-    local_keys, keys = (
-        [re.sub(r"^sequential(_\d+)?/", "", name) for name in each] for each in (local_rest, rest)
+    positions = {_strip_sequential(names[index]): index for index in indices}
+    is_shifted = any(
+        positions.get(_strip_sequential(local_names[index]), index) != index
+        for index in local_indices
     )
-    if local_keys != keys:
+    if not is_shifted and (local_indices <= indices or indices <= local_indices):
+        return sides
+    if list(map(_strip_sequential, local_rest)) != list(map(_strip_sequential, rest)):
         raise InvalidTensorError(
             f"skip matches {format_names([local_names[it] for it in sorted(local_indices)])} in the"
             f" module, and {format_names([names[it] for it in sorted(indices)])} at other positions"
             " in the model; give the layers the names that they have in the model"
         )
     return local_rest, rest
+
+
+def _strip_sequential(name: str) -> str:
+    return re.sub(r"^sequential(_\d+)?/", "", name)
 
 
 def _check_order(local_names: Sequence[str], names: Sequence[str]) -> None:

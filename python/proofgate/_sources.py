@@ -198,7 +198,9 @@ def _read_keras_model(model: Any) -> Source:
     }
     entries = zip(model.weights, model.get_weights(), classify_variables(model), strict=True)
     for index, (variable, array, kind) in enumerate(entries):
-        name = state_names.get(id(variable), getattr(variable, "path", variable.name))
+        name = getattr(variable, "path", variable.name)
+        if kind != "frozen" and id(variable) in state_names:
+            name = name.removesuffix(variable.name) + state_names[id(variable)]
         if name in source.tensors:
             name = f"{index}/{name}"
         source.tensors[name] = array

@@ -4,11 +4,11 @@ import logging
 from collections.abc import Sequence
 from typing import Any
 
-from proofgate._loading import Load, find_later_loads, find_module_loads
+from proofgate._loading import Load, find_module_loads
 from proofgate._matching import Matcher, is_counter, list_tied_names
 from proofgate._names import format_names, match_names
 from proofgate._precision import restore_training_dtypes
-from proofgate._sources import Source, read_source
+from proofgate._sources import Source, list_positions, read_source
 from proofgate._storage import is_meta_tensor
 from proofgate._tensors import EncodedTensor, Weights, encode_tensors
 from proofgate.errors import InvalidTensorError
@@ -35,7 +35,8 @@ def encode_trained(
     submitted_names = set(matches.values())
     if module_loads:
         skipped_names |= _list_unloaded_names(loads)
-        others = find_later_loads(loads, source)
+        last_index = max(load.index for load in loads)
+        others = [it for load in loads for it in load.later_loads if it.index > last_index]
         unclear_names = _list_unloaded_names(others)
     else:
         # Nothing links the weights to a submodule, or to a load under other names or through
@@ -119,6 +120,13 @@ def _find_matches(matcher: Matcher, loads: Sequence[Load], source: Source) -> di
     for load in reversed(loads):
         if set(load.local_names) == source.tensors.keys():
             return load.matches
+    for load in loads:
+        is_own_list = list(source.tensors) == list_positions(len(load.local_names))
+        if is_own_list and load.module_only_names and load.unloaded_names:
+            raise InvalidTensorError(
+                "weights is a list, whose positions differ from the model's because only the module"
+                f" has {format_names(sorted(load.module_only_names))}; pass the module itself"
+            )
     return matcher.match_source(source)
 
 

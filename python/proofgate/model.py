@@ -110,10 +110,10 @@ class Model(Mapping[str, NDArray[Any]]):
         """Encode `weights` under the names of the model."""
         if weights is self:
             return encode_trained(self._matcher, [], [], weights)
-        bank_loads = list_bank_loads(
-            self._origin.bank.get_key() if self._origin else None, self.hash
-        )
-        return encode_trained(self._matcher, list(self._loads.values()), bank_loads, weights)
+        bank_key = self._origin.bank.get_key() if self._origin else None
+        own_loads = list(self._loads.values())
+        bank_loads = list_bank_loads(bank_key, self.hash, own_loads)
+        return encode_trained(self._matcher, own_loads, bank_loads, weights)
 
 
 def write_initial_model(

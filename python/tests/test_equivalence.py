@@ -244,14 +244,17 @@ def test_a_copy_is_refused_after_a_skip_under_other_names(write_model):
 
 
 @pytest.mark.parametrize("form", ["module", "state"])
-@pytest.mark.parametrize("receiver", ["submodule", "wrapper"])
+@pytest.mark.parametrize("receiver", ["submodule", "wrapper", "larger wrapper", "state"])
 def test_a_loaded_module_is_refused_after_a_skip_for_its_tensors(write_model, receiver, form):
     initial, network = (create_network("plain") for _ in range(2))
     del initial.base, network.base
     model, weights = write_model(initial), FORMS[form](network, network)
     model.load_into(network)
-    target = network.body if receiver == "submodule" else nn.DataParallel(network)
-    model.load_into(target, skip="head.*")
+    targets = {"submodule": network.body, "state": network.state_dict()}
+    targets["wrapper"] = nn.DataParallel(network)
+    targets["larger wrapper"] = nn.ModuleDict({"module": network, "own": nn.Linear(2, 2)})
+    model.load_into(targets.pop(receiver), skip=["head.*", "own.*"])
+    gc.collect()
     with pytest.raises(proofgate.InvalidTensorError, match='has skipped "head.bias"'):
         encode_submission(model, weights)
     model.load_into(network, skip="head.*")
@@ -262,13 +265,19 @@ def test_a_loaded_module_is_refused_after_a_skip_for_its_tensors(write_model, re
     assert encode_submission(model, network)["head.bias"][0] == 7
 
 
-def test_a_later_load_of_a_module_replaces_its_skip(write_model):
-    network = create_network("plain")
-    model = write_model(network)
-    proofgate.Model(model._native).load_into(network, skip="head.*")
-    model.load_into(network)
-    network.head.bias.data.fill_(7)
-    assert encode_submission(model, copy.deepcopy(network.state_dict()))["head.bias"][0] == 7
+@pytest.mark.parametrize("is_module", [False, True])
+def test_a_skip_counts_in_its_round_and_not_after_an_abort(write_model, is_module):
+    network, bank = create_network("plain"), SimpleNamespace(get_key=lambda: f"bank {is_module}")
+    native, target = write_model(network)._native, network if is_module else network.state_dict()
+    first, second = (proofgate.Model(native, Origin(bank, number, object())) for number in (0, 1))
+    trained = copy.deepcopy(network.state_dict()) | {"head.bias": torch.full((2,), 7.0)}
+    first.load_into(target, skip="head.*")
+    first.load_into(target)
+    for model in (first, second):
+        with pytest.raises(proofgate.InvalidTensorError, match='has skipped "head.bias"'):
+            encode_submission(model, trained)
+    second.load_into(target)
+    assert encode_submission(second, trained)["head.bias"][0] == 7
 
 
 def test_changed_arrays_are_not_loaded(write_model):

@@ -128,8 +128,8 @@ def test_layers_in_another_order_are_refused(write_model):
 class JaxLayer(keras.layers.Layer):
     """Stores its state as `keras.layers.JaxLayer` does, which needs JAX as the backend."""
 
-    def __init__(self):
-        super().__init__()
+    def __init__(self, **options):
+        super().__init__(**options)
         mean, var = (self.add_weight((4,), kind, trainable=False) for kind in ("zeros", "ones"))
         self.call_fn = None
         self.state = {"batch_stats": {"BatchNorm_0": {"mean": mean, "var": var}}}
@@ -148,6 +148,14 @@ def test_the_variance_of_a_wrapped_jax_module_is_a_variance(write_model):
         write_model(network)
 
 
+@pytest.mark.parametrize(("is_trainable", "role"), [(True, "statistic"), (False, "frozen")])
+def test_the_state_of_a_wrapped_jax_module_keeps_its_layer(write_model, is_trainable, role):
+    with keras.name_scope("own"):
+        layer = JaxLayer(name="own", trainable=is_trainable)
+    model = write_model(create_model(layer))
+    assert [model.get_role(name) for name in model if "own/" in name] == [role, role]
+
+
 def create_dense_stack(*names):
     layers = (keras.layers.Dense(4, name=name) for name in names)
     return keras.Sequential([keras.Input((4,)), *layers])
@@ -164,11 +172,20 @@ def test_a_skipped_layer_on_each_side_shifts_no_other_layer(write_model):
         np.testing.assert_equal(submitted[name], model[name] + ("head" not in name))
 
 
-def test_a_pattern_that_matches_another_position_on_each_side_is_refused(write_model):
+@pytest.mark.parametrize("last_name", ["dense_3", "own"])
+def test_a_pattern_that_matches_another_position_on_each_side_is_refused(write_model, last_name):
     model = write_model(create_dense_stack("dense", "dense_1", "dense_2"))
-    network = create_dense_stack("dense_1", "dense_2", "dense_3")
+    network = create_dense_stack("dense_1", "dense_2", last_name)
     with pytest.raises(proofgate.InvalidTensorError, match="at other positions"):
-        model.load_into(network, skip="*/dense_2/*")
+        model.load_into(network, skip=["*/dense_2/*", "*/own/*"])
+
+
+def test_a_list_with_a_layer_that_only_the_bank_has_is_refused(write_model):
+    model = write_model(create_dense_stack("stem", "first", "second"), "*stem/*")
+    network = create_dense_stack("first", "second", "own")
+    model.load_into(network, skip=["*stem/*", "*own/*"])
+    with pytest.raises(proofgate.InvalidTensorError, match="weights is a list"):
+        model._encode_trained(network.get_weights())
 
 
 def test_a_layer_that_only_the_bank_has_can_be_skipped(write_model):

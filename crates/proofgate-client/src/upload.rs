@@ -20,7 +20,7 @@ use tokio::{
 use crate::{
     Session,
     failover::compute_backoff,
-    upload_flow::{CallProgress, RateSampler},
+    upload_flow::{CallProgress, RateSampler, compute_idle_timeout},
     upload_record::UploadRecord,
     upload_targets::{NextStep, UploadTargets},
 };
@@ -28,9 +28,6 @@ use crate::{
 const MIN_PACED_CHUNK_COUNT: usize = 20;
 /// One node may lie, so an error that every honest node would return ends the upload only from a second one.
 const CONFIRMING_NODE_COUNT: u32 = 2;
-/// Congestion causes pauses of many seconds, and a new call discards the node's incomplete block. So the timeout
-/// for a pause doubles this many times, to 32 s, well below the time after which a node ends an idle upload.
-const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 5;
 
 /// The uploads of one submission.
 #[derive(Default)]
@@ -369,9 +366,8 @@ impl BankUpload<'_> {
                 connection.replace_if_silent().await;
                 continue;
             }
-            let doubling_count = self.state.lock().blocked_connection_count;
-            let idle_timeout = (STALL_TIMEOUT + connection.get_round_trip())
-                * (1 << doubling_count.min(MAX_TIMEOUT_DOUBLING_COUNT));
+            let blocked_count = self.state.lock().blocked_connection_count;
+            let idle_timeout = compute_idle_timeout(connection.get_round_trip(), blocked_count);
             let has_recovered = || !progress.borrow().has_waited(idle_timeout);
             if connection.replace_unless(has_recovered).await {
                 self.state.lock().blocked_connection_count += 1;

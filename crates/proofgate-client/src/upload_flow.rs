@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use proofgate_core::timeouts::STALL_TIMEOUT;
 use proofgate_proto::upload::Credit;
 
 /// The rate is the better of the latest two samples, so neither slow start nor one lost packet decides it.
@@ -13,6 +14,14 @@ const MIN_SAMPLE_DURATION: Duration = Duration::from_millis(1_500);
 const SAMPLE_DURATION_DIVISOR: u32 = 10;
 /// A move repeats up to one block, and a bank's share of a shared link varies, so the rate must be far too low.
 const RATE_HEADROOM: f64 = 2.0;
+/// Congestion causes pauses of many seconds, and a new call discards the node's incomplete block. So the timeout
+/// for a pause doubles this many times, to 32 s, well below the time after which a node ends an idle upload.
+const MAX_TIMEOUT_DOUBLING_COUNT: u32 = 5;
+
+/// Returns the timeout for a pause of the bytes, after `blocked_count` connections were replaced for one.
+pub(crate) fn compute_idle_timeout(round_trip: Duration, blocked_count: u32) -> Duration {
+    (STALL_TIMEOUT + round_trip) * (1 << blocked_count.min(MAX_TIMEOUT_DOUBLING_COUNT))
+}
 
 /// What one call has sent and heard.
 #[derive(Clone, Copy, Default)]
@@ -77,6 +86,13 @@ mod tests {
             sampler.record_status(&progress, byte_count, Duration::from_millis(500), remaining)
         });
         rates.collect()
+    }
+
+    #[test]
+    fn each_blocked_connection_doubles_the_idle_timeout_up_to_32_s() {
+        let timeouts = (0..8).map(|count| compute_idle_timeout(Duration::ZERO, count));
+        let expected = [1, 2, 4, 8, 16, 32, 32, 32].map(Duration::from_secs);
+        assert_eq!(Vec::from_iter(timeouts), expected);
     }
 
     #[test]
