@@ -11,6 +11,7 @@ their time; [docs/](../docs) has the current ones.
 | [proof-speed.md](proof-speed.md) | What each optimization of the prover and the verifier gained |
 | [lookup-argument.md](lookup-argument.md) | How to verify fewer points per proof, and what the prover pays for it |
 | [lookup-review.md](lookup-review.md) | What a model review of the lookup argument found |
+| [segments-review.md](segments-review.md) | What a model review of segments, weights and the faster prover found |
 | [prover-speed.md](prover-speed.md) | What made the lookup prover faster without changing a byte of the proof |
 | [vector-arithmetic.md](vector-arithmetic.md) | What vectorizing points and masks gained, and what did not make a body cheaper to move |
 | [row-width.md](row-width.md) | How wide the rows should be for small batches, and what masks cost |

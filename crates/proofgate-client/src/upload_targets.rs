@@ -388,6 +388,23 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: the holder is not called again")]
+    fn known_issue_holder_that_failed_during_an_outage_is_called_again() {
+        let ((nodes, mut targets), now) = (create_targets(), Instant::now());
+        let [holder, other] = [0, 1].map(|index| nodes[index].principal);
+        targets.choose_next_step(holder, now);
+        targets.record_status(holder, create_credit(900_000), &[], now);
+        targets.record_failure(holder);
+        let step = targets.choose_next_step(holder, now);
+        assert_eq!(step, NextStep::Call(nodes[1].clone()));
+        targets.record_status(other, create_credit(0), &[], now);
+        assert!(
+            targets.choose_next_step(holder, now) == NextStep::Call(nodes[0].clone()),
+            "known issue: the holder is not called again"
+        );
+    }
+
+    #[test]
     fn node_without_a_byte_is_called_first_only_if_none_is_assigned() {
         let (nodes, _) = create_targets();
         let holders = [(nodes[4].clone(), 0)];
