@@ -4,7 +4,7 @@ use proofgate_client::{
     Error,
     audit::{self, AuditError},
 };
-use proofgate_core::{BankId, RoundSettings};
+use proofgate_core::{BankId, Digest, RoundSettings};
 use proofgate_model::{OptimizerKind, TrainingSettings};
 
 use crate::support::{
@@ -214,4 +214,41 @@ async fn loaded_model_has_three_rounds_in_which_its_bound_may_more_than_double()
     assert!(bounds[1] > 3.0 * bounds[0], "{bounds:?}");
     cluster.run_operator("export --output export");
     shell.run_script("proofgate audit verify-export export --consortium ../consortium.toml");
+}
+
+/// The export `certified`, which is taken after that round, is the control.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: the restore drops an ordered model")]
+async fn known_issue_restore_loads_or_names_a_model_that_awaits_the_end_of_a_round() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let shell = &cluster.operator_shell;
+    cluster.open_held_round().await;
+    write_model(&shell.directory.join("new.safetensors"), &[1.0; DIMENSION]);
+    let model_hash = Digest(read_model(&shell.directory.join("new.safetensors")).get_hash());
+    let model_hash = model_hash.to_string();
+    let ordered = cluster.run_operator("load-model new.safetensors --after-current-round");
+    assert_contains(&ordered, "once round 1 has ended");
+    cluster.run_operator("export --output pending");
+    shell.run_script("proofgate audit verify-export pending --consortium ../consortium.toml");
+    cluster.run_operator("abort 1 --reason next");
+    let session = cluster.operator.get_session();
+    session.await_certificate(2, None, None).await.unwrap();
+    cluster.run_operator("export --output certified");
+    cluster.kill_nodes();
+
+    let new_cluster = TestCluster::start_minimal(create_settings()).await;
+    let certificate_path = (new_cluster.get_bank_shell(1).directory).join("identity/identity.crt");
+    let restore_export = |export_name: &str| {
+        new_cluster.run_operator(&format!(
+            "restore '{}' --banks '{}' 2>&1",
+            shell.directory.join(export_name).display(),
+            certificate_path.display()
+        ))
+    };
+    assert_contains(&restore_export("certified"), &model_hash);
+    let output = restore_export("pending");
+    assert!(
+        output.contains(&model_hash),
+        "known issue: the restore drops an ordered model: {output}"
+    );
 }
