@@ -6,9 +6,9 @@
 
 **Cause:** Keras names these variables `variable_N`. So the variance was averaged like a mean, whose quantization step can cross 0.
 
-**Fix:** The state variables of a `JaxLayer` end in their keys in its `state`, unless they are frozen. An existing model must be written again.
+**Fix:** `write_initial_model` pairs the variables under the keys `mean` and `var` in the layer's `state`, and keeps their names. Other keys, as in Haiku, are not recognized. An existing model must be written again.
 
-**Failed attempts:** finding the layer by the name of its class. On the JAX backend, every layer has a base class of that name. And replacing the whole path: a model tester showed that
-patterns such as `*private/*` then missed the state, and that the state of a frozen layer was no longer reset.
+**Failed attempts:** finding the layer by the name of its class. On the JAX backend, every layer has a base class of that name. And naming the variables by their keys, with or without the layer's path:
+two model testers showed that patterns in `skip` and `exclude` then missed them.
 
 **Test:** `test_the_variance_of_a_wrapped_jax_module_is_a_variance` in `python/tests/test_keras.py`, with a stand-in for the layer, as the tests run Keras on PyTorch. The tester's script passes with the real one.

@@ -10,4 +10,9 @@
 
 **Cost:** one more call, if the partner has lost the bytes too.
 
+## Open
+
+A model tester showed that a bank whose path to the partner is slow (0.3 Mbit/s) now stays there, and gets `body_missing`: only an upload's first call can count as too slow. That already happened if the node was down for 1 s.
+The fix stays, since the old bug needed no second fault. Sampling the first call to each node is not tried, and there is no test.
+
 **Test:** `upload_targets::tests::node_that_has_lost_its_bytes_is_left_for_the_partner_once`.

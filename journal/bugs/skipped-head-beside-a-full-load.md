@@ -11,6 +11,8 @@ Or a module was loaded in full, then its submodule with `skip`, and the module w
 
 **Failed attempt:** looking for such loads in `submit`. A model tester showed that this missed freed wrappers, wrappers with a parameter, `state_dict()` and Keras. `load_into` now records them.
 
+A third model tester showed the reverse: after a load with `skip`, a wrapper loaded the head in full, and its training was dropped. That is refused too.
+
 **Cost:** such weights are refused, also where sending all of them was right. Loading the trained module last, and passing it, is always accepted.
 
 **Test:** `test_a_copy_is_refused_after_a_skip_under_other_names` and `test_a_loaded_module_is_refused_after_a_skip_for_its_tensors` in `python/tests/test_equivalence.py`.

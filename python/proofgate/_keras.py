@@ -2,7 +2,7 @@
 
 import inspect
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Any, Literal
 
 # Keras' own names of running statistics. A substring would not do: "variable" is its default name.
@@ -57,14 +57,17 @@ def _list_code_names(code: Any) -> Iterator[str]:
         yield from _list_code_names(constant)
 
 
-def list_wrapped_states(model: Any) -> list[dict[str, Any]]:
-    """Return the state variables of each `JaxLayer` or `FlaxLayer`, as a tree under "state"."""
+def list_wrapped_moments(model: Any) -> list[tuple[Any, Any]]:
+    """Return each mean and variance in the state of a `FlaxLayer`. Keras only numbers them."""
     # The name of the class would not do: on the JAX backend, every layer has a base `JaxLayer`.
-    return [
-        {"state": layer.state}
-        for layer in model._flatten_layers()
-        if hasattr(layer, "call_fn") and hasattr(layer, "state")
-    ]
+    layers = [layer for layer in model._flatten_layers() if hasattr(layer, "call_fn")]
+    trees, moments = [getattr(layer, "state", None) for layer in layers], []
+    while trees:
+        if isinstance(tree := trees.pop(), Mapping):
+            trees += tree.values()
+            if "mean" in tree and "var" in tree:
+                moments.append((tree["mean"], tree["var"]))
+    return moments
 
 
 def list_wrapped_modules(model: Any) -> dict[str, Any]:

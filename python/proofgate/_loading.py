@@ -51,7 +51,10 @@ class Load:
     """The names in the model whose values were rounded to "BF16" or "F16"."""
     is_trainable: bool
     later_loads: list["Load"] = field(default_factory=list)
-    """The loads with `skip` that have since reached the module through a submodule or a wrapper."""
+    """The later loads into a submodule or a wrapper, if either of the two has skipped a name."""
+
+    def has_skipped_names(self) -> bool:
+        return bool(self.skipped_names or self.unloaded_names)
 
 
 @dataclass
@@ -140,9 +143,7 @@ def load_model(
         narrow_dtypes={name: dtype for name, dtype in dtypes.items() if dtype},
         is_trainable=bool(own_source.parameter_names) or not own_source.frozen_names,
     )
-    has_skipped_names = bool(load.skipped_names or load.unloaded_names)
-    if has_skipped_names:
-        _record_later_load(load, module)
+    _record_later_load(load, module)
     if is_tree:
         kept = _digest_statistics(matcher, read_source(module), loaded) if keep_statistics else None
         tree_history.record_load(native, loaded.values(), kept)
@@ -151,7 +152,7 @@ def load_model(
         state.history.record_load(native, origin, loaded.values())
         state.load = load
         # Its weights can outlive the module, and what it has skipped must stay known.
-        if has_skipped_names:
+        if load.has_skipped_names():
             _record_tree_load(replace(load, conversion=None))
     if has_shards and origin and origin.training_round:
         start_agreement(origin.training_round)
@@ -193,11 +194,11 @@ def list_bank_loads(bank_key: str | None, model_hash: str, own_loads: Sequence[L
 
 
 def _record_later_load(load: Load, module: Any) -> None:
-    identities = _identify_tensors(module)
     for earlier_load, other in _list_loaded_modules(load.model_hash).items():
-        other_identities = _identify_tensors(other)
-        shared = identities & other_identities
-        if other is not module and shared and shared in (identities, other_identities):
+        if other is module or not (load.has_skipped_names() or earlier_load.has_skipped_names()):
+            continue
+        identities = _identify_tensors(module), _identify_tensors(other)
+        if (shared := identities[0] & identities[1]) and shared in identities:
             earlier_load.later_loads.append(replace(load, tree=None, conversion=None))
 
 
@@ -205,7 +206,8 @@ def _identify_tensors(module: Any) -> set[Hashable]:
     if is_keras_model(module):
         return set(map(id, module.weights))
     if is_torch_module(module):
-        return set(filter(None, map(identify_memory, [*module.parameters(), *module.buffers()])))
+        tensors = [tensor for _, tensor in (*module.named_parameters(), *module.named_buffers())]
+        return set(filter(None, map(identify_memory, tensors)))
     return set(filter(None, map(identify_memory, read_source(module).tensors.values())))
 
 

@@ -198,7 +198,7 @@ def _select_paired_names(
         {index for index, name in enumerate(each) if matches_pattern(name, skip)} for each in sides
     )
     positions = {_strip_sequential(names[index]): index for index in indices}
-    is_shifted = any(
+    is_shifted = local_indices != indices and any(
         positions.get(_strip_sequential(local_names[index]), index) != index
         for index in local_indices
     )

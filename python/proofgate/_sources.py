@@ -15,7 +15,7 @@ from proofgate._keras import (
     classify_variables,
     is_keras_model,
     list_wrapped_modules,
-    list_wrapped_states,
+    list_wrapped_moments,
 )
 from proofgate._storage import (
     OffloadedTensor,
@@ -39,6 +39,8 @@ class Source:
     parameter_names: set[str] = field(default_factory=set)
     buffer_names: set[str] = field(default_factory=set)
     """Vectors and scalars that can change, but not by gradient descent."""
+    moment_names: list[tuple[str, str]] = field(default_factory=list)
+    """The means and variances that belong together, although their names do not show it."""
     frozen_names: set[str] = field(default_factory=set)
     quantized_names: set[str] = field(default_factory=set)
     """The entries of quantized weights, which are neither loaded nor submitted."""
@@ -190,25 +192,22 @@ def _has_infinity(source: Source, name: str) -> bool:
 def _read_keras_model(model: Any) -> Source:
     # Generated layer names, such as dense_3, depend on what the process has built before.
     source = Source({}, is_positional=True)
-    # Keras only numbers the variables of a wrapped JAX module. Their keys show the variances.
-    state_names = {
-        id(parent[key]): name
-        for state in list_wrapped_states(model)
-        for name, (parent, key) in iterate_leaves(state)
-    }
+    names = {}
     entries = zip(model.weights, model.get_weights(), classify_variables(model), strict=True)
     for index, (variable, array, kind) in enumerate(entries):
         name = getattr(variable, "path", variable.name)
-        if kind != "frozen" and id(variable) in state_names:
-            name = name.removesuffix(variable.name) + state_names[id(variable)]
         if name in source.tensors:
             name = f"{index}/{name}"
-        source.tensors[name] = array
+        source.tensors[name], names[id(variable)] = array, name
         # Other state is treated like a buffer of PyTorch: a matrix counts as trained.
         if kind == "statistic" or (kind == "state" and np.squeeze(array).ndim <= 1):
             source.buffer_names.add(name)
         else:
             (source.frozen_names if kind == "frozen" else source.parameter_names).add(name)
+    for variables in list_wrapped_moments(model):
+        mean, variance = (names.get(id(variable), "") for variable in variables)
+        if {mean, variance} <= source.buffer_names and variables[0].shape == variables[1].shape:
+            source.moment_names.append((mean, variance))
     # Keras tracks only the parameters of a wrapped module. Its other tensors follow the variables.
     for prefix, module in list_wrapped_modules(model).items():
         wrapped, parameter_ids = _read_torch_module(module), set(map(id, module.parameters()))

@@ -38,6 +38,7 @@ def encode_trained(
         last_index = max(load.index for load in loads)
         others = [it for load in loads for it in load.later_loads if it.index > last_index]
         unclear_names = _list_unloaded_names(others)
+        _check_skipped_names(matcher, others, skipped_names & submitted_names, True)
     else:
         # Nothing links the weights to a submodule, or to a load under other names or through
         # another `Model`. A recorded load into a dict is a copy with the same `index`.
@@ -120,14 +121,20 @@ def _find_matches(matcher: Matcher, loads: Sequence[Load], source: Source) -> di
     for load in reversed(loads):
         if set(load.local_names) == source.tensors.keys():
             return load.matches
+    matches = matcher.match_source(source)
     for load in loads:
-        is_own_list = list(source.tensors) == list_positions(len(load.local_names))
-        if is_own_list and load.module_only_names and load.unloaded_names:
+        positions = list_positions(len(load.local_names))
+        if list(source.tensors) != positions or not load.module_only_names:
+            continue
+        own_matches = (load.matches.get(name) for name in load.local_names)
+        if any(
+            name not in (None, matches[it]) for it, name in zip(positions, own_matches, strict=True)
+        ):
             raise InvalidTensorError(
                 "weights is a list, whose positions differ from the model's because only the module"
                 f" has {format_names(sorted(load.module_only_names))}; pass the module itself"
             )
-    return matcher.match_source(source)
+    return matches
 
 
 def _check_skipped_names(

@@ -133,7 +133,7 @@ def write_initial_model(
     source.tensors = {name: source.read_value(name) for name in names}
     tensors = encode_initial_tensors(source.tensors)
     ties = find_ties(source.tensors)
-    statistics = []
+    statistics = source.moment_names
     if list(source.tensors) == list_positions(len(tensors)):
         arrays = [decode_tensor(*tensor) for tensor in tensors]
         indices = find_variances(arrays, lambda index: matches_pattern(str(index), patterns))

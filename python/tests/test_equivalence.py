@@ -265,6 +265,25 @@ def test_a_loaded_module_is_refused_after_a_skip_for_its_tensors(write_model, re
     assert encode_submission(model, network)["head.bias"][0] == 7
 
 
+def test_a_module_is_refused_after_its_wrapper_has_loaded_what_it_skipped(write_model):
+    model, network = write_model(create_network("plain")), create_network("plain")
+    network.__dict__["buffers"] = []  # A module's own attribute can hide this method.
+    model.load_into(network, skip="head.*")
+    model.load_into(nn.DataParallel(network))
+    with pytest.raises(proofgate.InvalidTensorError, match='has skipped "head.bias"'):
+        encode_submission(model, network)
+
+
+def test_a_list_is_submitted_if_only_the_name_of_its_frozen_head_differs(write_model):
+    initial, network = (
+        nn.ModuleDict({"body": nn.Linear(2, 2), name: nn.Linear(2, 1)}) for name in ("head", "own")
+    )
+    model = write_model(initial, "head.*")
+    model.load_into(network, skip=["head.*", "own.*"])
+    submitted = encode_submission(model, [each + 1 for each in network.state_dict().values()])
+    np.testing.assert_equal(submitted["body.bias"], model["body.bias"] + 1)
+
+
 @pytest.mark.parametrize("is_module", [False, True])
 def test_a_skip_counts_in_its_round_and_not_after_an_abort(write_model, is_module):
     network, bank = create_network("plain"), SimpleNamespace(get_key=lambda: f"bank {is_module}")

@@ -144,16 +144,14 @@ def test_the_variance_of_a_wrapped_jax_module_is_a_variance(write_model):
     model = write_model(network := create_model(layer := JaxLayer()))
     model.load_into(network)
     layer.state["batch_stats"]["BatchNorm_0"]["var"].assign(np.full(4, -1.0))
-    with pytest.raises(proofgate.InvalidTensorError, match="BatchNorm_0.var.*variance"):
+    with pytest.raises(proofgate.InvalidTensorError, match="variance"):
         write_model(network)
 
 
 @pytest.mark.parametrize(("is_trainable", "role"), [(True, "statistic"), (False, "frozen")])
-def test_the_state_of_a_wrapped_jax_module_keeps_its_layer(write_model, is_trainable, role):
-    with keras.name_scope("own"):
-        layer = JaxLayer(name="own", trainable=is_trainable)
-    model = write_model(create_model(layer))
-    assert [model.get_role(name) for name in model if "own/" in name] == [role, role]
+def test_the_state_of_a_wrapped_jax_module_keeps_its_paths(write_model, is_trainable, role):
+    model = write_model(create_model(layer := JaxLayer(trainable=is_trainable)))
+    assert [model.get_role(variable.path) for variable in layer.weights] == [role, role]
 
 
 def create_dense_stack(*names):
@@ -178,6 +176,14 @@ def test_a_pattern_that_matches_another_position_on_each_side_is_refused(write_m
     network = create_dense_stack("dense_1", "dense_2", last_name)
     with pytest.raises(proofgate.InvalidTensorError, match="at other positions"):
         model.load_into(network, skip=["*/dense_2/*", "*/own/*"])
+
+
+def test_a_pattern_may_match_the_same_positions_under_shifted_names(write_model):
+    initial = create_dense_stack("own", "own_1", "shared")
+    network = create_dense_stack("own_1", "own_2", "other")
+    expected = network.get_weights()[:4] + initial.get_weights()[4:]
+    write_model(initial).load_into(network, skip="*/own*")
+    np.testing.assert_equal(network.get_weights(), expected)
 
 
 def test_a_list_with_a_layer_that_only_the_bank_has_is_refused(write_model):
