@@ -39,6 +39,11 @@ Seeds 1 to 520 ran once each, on test builds of four successive commits, three o
 The fault tests ran with `PROOFGATE_TEST_COORDINATORS` from 3 to 7. Five tests failed for their own set-up: two could not run with 7, and three waited for a failpoint that a faster majority or another holder
 had made unnecessary. `upload_resumes_at_the_partner_of_a_killed_node` failed once, at a load average above 150, with the whole body sent again. 24 more runs passed, and the cause is not known.
 
+### With partial faults, at `81f0d51`
+
+198 seeds from 410001 on ran six at a time on ten cores, and had 494 rounds. 487 were published, each with every honest bank and no cheater. The other seven had fewer honest banks than `min_participants`.
+Three seeds had a violation: [a coordinator did not start](bugs/open-faults-at-a-node-start.md).
+
 ## Defects
 
 | # | Symptom | Cause | Fix | Result |
