@@ -67,6 +67,8 @@ def list_wrapped_moments(model: Any) -> list[tuple[Any, Any]]:
             trees += tree.values()
             if "mean" in tree and "var" in tree:
                 moments.append((tree["mean"], tree["var"]))
+        elif isinstance(tree, list | tuple):
+            trees += tree
     return moments
 
 

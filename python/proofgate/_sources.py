@@ -206,7 +206,9 @@ def _read_keras_model(model: Any) -> Source:
             (source.frozen_names if kind == "frozen" else source.parameter_names).add(name)
     for variables in list_wrapped_moments(model):
         mean, variance = (names.get(id(variable), "") for variable in variables)
-        if {mean, variance} <= source.buffer_names and variables[0].shape == variables[1].shape:
+        is_state = {mean, variance} <= source.buffer_names | source.parameter_names
+        if is_state and variables[0].shape == variables[1].shape:
+            source.parameter_names -= {mean, variance}
             source.moment_names.append((mean, variance))
     # Keras tracks only the parameters of a wrapped module. Its other tensors follow the variables.
     for prefix, module in list_wrapped_modules(model).items():

@@ -128,9 +128,9 @@ def test_layers_in_another_order_are_refused(write_model):
 class JaxLayer(keras.layers.Layer):
     """Stores its state as `keras.layers.JaxLayer` does, which needs JAX as the backend."""
 
-    def __init__(self, **options):
+    def __init__(self, shape=(4,), **options):
         super().__init__(**options)
-        mean, var = (self.add_weight((4,), kind, trainable=False) for kind in ("zeros", "ones"))
+        mean, var = (self.add_weight(shape, kind, trainable=False) for kind in ("zeros", "ones"))
         self.call_fn = None
         self.state = {"batch_stats": {"BatchNorm_0": {"mean": mean, "var": var}}}
 
@@ -140,10 +140,14 @@ class JaxLayer(keras.layers.Layer):
         return rows
 
 
-def test_the_variance_of_a_wrapped_jax_module_is_a_variance(write_model):
-    model = write_model(network := create_model(layer := JaxLayer()))
-    model.load_into(network)
-    layer.state["batch_stats"]["BatchNorm_0"]["var"].assign(np.full(4, -1.0))
+@pytest.mark.parametrize(("shape", "is_list"), [((4,), False), ((3, 4), False), ((4,), True)])
+def test_the_variance_of_a_wrapped_jax_module_is_a_variance(write_model, shape, is_list):
+    network = create_model(layer := JaxLayer(shape))
+    moments = layer.state["batch_stats"]["BatchNorm_0"]
+    if is_list:
+        layer.state["batch_stats"] = [moments]
+    write_model(network).load_into(network)
+    moments["var"].assign(np.full(shape, -1.0))
     with pytest.raises(proofgate.InvalidTensorError, match="variance"):
         write_model(network)
 
