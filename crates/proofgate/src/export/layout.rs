@@ -5,6 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt::Display,
     fs::{self, File},
     path::{Path, PathBuf},
     sync::Arc,
@@ -89,14 +90,23 @@ pub fn get_bundle_name(round: u64) -> String {
     format!("{AUDITS_DIRECTORY}/{round}.audit")
 }
 
-/// Returns the names of the model and the optimizer state after `round`.
-pub fn get_model_names(round: u64) -> [String; 2] {
-    ["safetensors", "optimizer"].map(|extension| format!("{MODELS_DIRECTORY}/{round}.{extension}"))
+/// Returns the names of a model and its optimizer state. `stem` is the round after which they hold, or
+/// [`get_order_stem`].
+pub fn get_model_names(stem: impl Display) -> [String; 2] {
+    ["safetensors", "optimizer"].map(|extension| format!("{MODELS_DIRECTORY}/{stem}.{extension}"))
 }
 
 /// Lists those names, each with its contents in `state`.
-pub fn list_model_files(round: u64, state: ModelState) -> impl Iterator<Item = (String, BlobRef)> {
-    get_model_names(round).into_iter().zip(state.list_blobs())
+pub fn list_model_files(
+    stem: impl Display,
+    state: ModelState,
+) -> impl Iterator<Item = (String, BlobRef)> {
+    get_model_names(stem).into_iter().zip(state.list_blobs())
+}
+
+/// Returns the stem of a model that the order with `order_index` names, and that no round had certified.
+pub fn get_order_stem(order_index: u64) -> String {
+    format!("order-{order_index}")
 }
 
 /// Lists the rounds after which the files in `directory` are named.

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use proofgate_client::audit::AuditBundle;
 use proofgate_core::{
     BankSizes, BlobRef, ModelState, RoundSettings, Signed,
-    state::{CheckpointPolicy, Operation, OperatorChain, Order, Roster},
+    state::{CheckpointPolicy, Operation, OperatorChain, Order, Roster, find_due_replacement},
 };
 use proofgate_proto::read_toml;
 
@@ -15,8 +15,9 @@ use super::layout::*;
 
 /// What a new cluster continues with.
 pub struct RestorePoint {
-    pub round: u64,
-    /// The encoded model and optimizer state after `round`.
+    /// Which model `files` hold, for the operator.
+    pub description: String,
+    /// The encoded model and optimizer state.
     pub files: [Bytes; 2],
     pub settings: RoundSettings,
     pub roster: Roster,
@@ -40,8 +41,8 @@ pub fn read_exported_model(path: &Path, round: u64) -> anyhow::Result<[Bytes; 2]
     ])
 }
 
-/// Reads the model after `round`, or else the latest one, and what operators had ordered. It checks the
-/// model against the index, and no signature.
+/// Reads the model after `round`, or else the one that the next round would have trained, and what
+/// operators had ordered. It checks the model against the index or its order, and no signature.
 pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<RestorePoint> {
     let directory = ExportDirectory(path);
     let index = directory.read_index()?;
@@ -50,30 +51,71 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
         true => directory.read_orders()?,
         false => Vec::new(),
     };
-    let round = round.unwrap_or(index.certificates.len() as u64);
-    let state = match round {
-        0 => find_initial_state(&orders, directory),
-        _ => index
-            .find_certificate(round)
-            .map(|certificate| certificate.state),
+    let latest_round = index.certificates.len() as u64;
+    let pending = find_due_replacement(&orders, &index.certificates).filter(|_| round.is_none());
+    let (description, files) = match pending {
+        Some((replacement, state)) => {
+            let description = format!("the ordered model {}", state.model.hash);
+            let files = read_ordered_model(directory, replacement.order_index, state);
+            let files = files.with_context(|| {
+                format!("it lacks {description}; --round {latest_round} selects the model before that order")
+            })?;
+            (description, files)
+        }
+        None => {
+            let round = round.unwrap_or(latest_round);
+            let files = read_certified_model(directory, &index, &orders, round)?;
+            (format!("round {round}"), files)
+        }
     };
-    let state = state.with_context(|| format!("it has no certificate of round {round}"))?;
-    let files = read_exported_model(path, round).with_context(|| {
-        format!("it lacks the model of round {round}; --round selects another one in models/")
-    })?;
-    ensure!(
-        files.each_ref().map(|bytes| BlobRef::compute(bytes)) == state.list_blobs(),
-        "the files of round {round} are not the certified ones"
-    );
     let chain = OperatorChain::from_unverified(orders);
     Ok(RestorePoint {
-        round,
+        description,
         files,
         settings: read_toml(&directory.get_path(SETTINGS_FILE))?,
         roster: directory.read_json(ROSTER_FILE)?,
         sizes: chain.find_sizes(),
         checkpoint_policy: chain.list_checkpoint_policies().next(),
     })
+}
+
+fn read_certified_model(
+    directory: ExportDirectory,
+    index: &Index,
+    orders: &[Arc<Signed<Order>>],
+    round: u64,
+) -> anyhow::Result<[Bytes; 2]> {
+    let state = match round {
+        0 => find_initial_state(orders, directory),
+        _ => index
+            .find_certificate(round)
+            .map(|certificate| certificate.state),
+    };
+    let state = state.with_context(|| format!("it has no certificate of round {round}"))?;
+    let files = read_exported_model(directory.0, round).with_context(|| {
+        format!("it lacks the model of round {round}; --round selects another one in models/")
+    })?;
+    ensure!(
+        files.each_ref().map(|bytes| BlobRef::compute(bytes)) == state.list_blobs(),
+        "the files of round {round} are not the certified ones"
+    );
+    Ok(files)
+}
+
+/// Reads the files of `state`, which the order with `order_index` names.
+pub(super) fn read_ordered_model(
+    directory: ExportDirectory,
+    order_index: u64,
+    state: ModelState,
+) -> anyhow::Result<[Bytes; 2]> {
+    let stem = get_order_stem(order_index);
+    let [model, optimizer_state] = get_model_names(&stem).map(|name| directory.read_file(&name));
+    let files = [Bytes::from(model?), Bytes::from(optimizer_state?)];
+    ensure!(
+        files.each_ref().map(|bytes| BlobRef::compute(bytes)) == state.list_blobs(),
+        "the files {MODELS_DIRECTORY}/{stem}.* are not the ordered ones"
+    );
+    Ok(files)
 }
 
 /// Returns the initial model, as its order names it or, if version 1 has loaded it, the bundle of round 1.

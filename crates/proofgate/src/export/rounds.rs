@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt::Display,
     sync::Arc,
 };
 
@@ -11,6 +12,7 @@ use proofgate_client::{
 };
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Consortium, Digest, Endorsed, ModelState,
+    state::{Operation, find_due_replacement},
 };
 
 use super::{layout::*, read::find_initial_state};
@@ -88,6 +90,15 @@ impl<'a> RoundFiles<'a> {
             .chain(replacements)
             .chain(initial.map(|state| (0, state, retained.certificates.is_empty())));
         let mut omissions = BTreeSet::new();
+        if let Some((replacement, state)) =
+            find_due_replacement(retained.chain.get_orders(), &retained.certificates)
+        {
+            let stem = get_order_stem(replacement.order_index);
+            if let Err(error) = self.export_model(retained, stem, state, true).await? {
+                let omission = format!("the ordered model {}: {error}", state.model.hash);
+                omissions.insert((retained.certificates.len() as u64, omission));
+            }
+        }
         for (round, state, is_due) in models {
             if let Err(error) = self.export_model(retained, round, state, is_due).await?
                 && (is_due || is_model_stored(retained, state))
@@ -139,9 +150,12 @@ impl<'a> RoundFiles<'a> {
         model_rounds.retain(|&round| get_model_names(round).iter().all(exists));
         let mut audit_rounds = list_ended(AUDITS_DIRECTORY)?;
         audit_rounds.retain(|&round| exists(&get_bundle_name(round)));
-        let initial_names = get_model_names(0).into_iter().filter(exists);
+        let order_names = ((0..).zip(retained.chain.get_orders()))
+            .filter(|(_, order)| matches!(order.statement.operation, Operation::ReplaceModel(_)))
+            .flat_map(|(index, _)| get_model_names(get_order_stem(index)));
+        let uncertified_names = order_names.chain(get_model_names(0)).filter(exists);
         let mut hashes = BTreeMap::new();
-        for name in (audit_rounds.iter().copied().map(get_bundle_name)).chain(initial_names) {
+        for name in (audit_rounds.iter().copied().map(get_bundle_name)).chain(uncertified_names) {
             let hash = match (self.checked_hashes.get(&name)).or(self.known_hashes.get(&name)) {
                 Some(&hash) => hash,
                 None => Digest::compute(&directory.read_file(&name)?),
@@ -232,11 +246,11 @@ impl<'a> RoundFiles<'a> {
     async fn export_model(
         &mut self,
         retained: &RetainedData,
-        round: u64,
+        stem: impl Display,
         state: ModelState,
         is_due: bool,
     ) -> anyhow::Result<Result<(), Error>> {
-        for (name, blob) in list_model_files(round, state) {
+        for (name, blob) in list_model_files(stem, state) {
             if self.check_model_file(&name, blob) {
                 continue;
             }

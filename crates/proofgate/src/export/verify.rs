@@ -6,11 +6,14 @@ use anyhow::{Context, ensure};
 use proofgate_client::audit::{self, AuditBundle};
 use proofgate_core::{
     BlobRef, CommitteeChain, Consortium, CoordinatorId, Digest, Principal, Role, RoundSettings,
-    state::{ClusterState, OperatorChain, OrderedState, Roster},
+    state::{ClusterState, OperatorChain, OrderedState, Roster, find_due_replacement},
 };
 use proofgate_proto::read_toml;
 
-use super::{layout::*, read::find_initial_state};
+use super::{
+    layout::*,
+    read::{find_initial_state, read_ordered_model},
+};
 use crate::{output::print_line, sizes_file::format_sizes};
 
 /// Checks every file of the export at `path`, and prints what was verified and what is missing.
@@ -42,6 +45,7 @@ pub fn verify_export(consortium: &Consortium, path: &Path) -> anyhow::Result<()>
         )],
     };
     verifier.verify_models()?;
+    verifier.verify_ordered_model()?;
     verifier.verify_bundles()?;
     match &ordered {
         Some(ordered) => verifier.verify_administration(&committees, ordered)?,
@@ -158,6 +162,23 @@ impl Verifier<'_> {
         self.lines.push(format!(
             "verified: {model_count} models and their optimizer states are the certified ones"
         ));
+        Ok(())
+    }
+
+    /// Checks the model of an order that still awaited the end of a round.
+    fn verify_ordered_model(&mut self) -> anyhow::Result<()> {
+        let orders = self.chain.map_or(&[][..], |chain| chain.get_orders());
+        let Some((replacement, state)) = find_due_replacement(orders, &self.index.certificates)
+        else {
+            return Ok(());
+        };
+        let names = get_model_names(get_order_stem(replacement.order_index));
+        let is_exported = (names.iter()).all(|name| self.directory.get_path(name).exists());
+        if is_exported {
+            read_ordered_model(self.directory, replacement.order_index, state)?;
+        }
+        let result = if is_exported { "verified" } else { "missing" };
+        (self.lines).push(format!("{result}: the ordered model {}", state.model.hash));
         Ok(())
     }
 

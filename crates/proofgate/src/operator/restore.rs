@@ -19,7 +19,7 @@ pub struct RestoreOptions {
     /// The banks' certificates of the new authority, or a directory of them; repeatable
     #[arg(long = "banks", value_name = "PATH", required = true)]
     certificates: Vec<PathBuf>,
-    /// Continue from the model after this round [default: the latest in the export]
+    /// Continue from the model after this round [default: the latest certified or ordered one]
     #[arg(long)]
     round: Option<u64>,
 }
@@ -79,8 +79,8 @@ impl RestoreOptions {
         }
         models::load_model(operator, model, false).await?;
         print_line(format_args!(
-            "done: restore round {} of the export; `proofgate operator resume` opens round 1",
-            point.round
+            "done: restore {} of the export; `proofgate operator resume` opens round 1",
+            point.description
         ))
     }
 }

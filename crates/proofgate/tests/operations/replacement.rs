@@ -218,8 +218,7 @@ async fn loaded_model_has_three_rounds_in_which_its_bound_may_more_than_double()
 
 /// The export `certified`, which is taken after that round, is the control.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: the restore drops an ordered model")]
-async fn known_issue_restore_loads_or_names_a_model_that_awaits_the_end_of_a_round() {
+async fn restore_loads_a_model_that_awaits_the_end_of_a_round() {
     let cluster = TestCluster::start_minimal(create_settings()).await;
     let shell = &cluster.operator_shell;
     cluster.open_held_round().await;
@@ -229,26 +228,43 @@ async fn known_issue_restore_loads_or_names_a_model_that_awaits_the_end_of_a_rou
     let ordered = cluster.run_operator("load-model new.safetensors --after-current-round");
     assert_contains(&ordered, "once round 1 has ended");
     cluster.run_operator("export --output pending");
-    shell.run_script("proofgate audit verify-export pending --consortium ../consortium.toml");
+    let verified =
+        shell.run_script("proofgate audit verify-export pending --consortium ../consortium.toml");
+    assert_contains(
+        &verified,
+        &format!("verified: the ordered model {model_hash}"),
+    );
+    shell.run_script(
+        "cp -r pending advanced; cp -r pending damaged
+        for path in damaged/models/order-*.safetensors; do cp pending/models/0.safetensors $path; done",
+    );
     cluster.run_operator("abort 1 --reason next");
     let session = cluster.operator.get_session();
     session.await_certificate(2, None, None).await.unwrap();
     cluster.run_operator("export --output certified");
+    cluster.run_operator("export --output advanced");
+    shell.run_script("proofgate audit verify-export advanced --consortium ../consortium.toml");
     cluster.kill_nodes();
 
     let new_cluster = TestCluster::start_minimal(create_settings()).await;
     let certificate_path = (new_cluster.get_bank_shell(1).directory).join("identity/identity.crt");
-    let restore_export = |export_name: &str| {
-        new_cluster.run_operator(&format!(
-            "restore '{}' --banks '{}' 2>&1",
+    let format_restore = |export_name: &str| {
+        format!(
+            "restore '{}' --banks '{}'",
             shell.directory.join(export_name).display(),
             certificate_path.display()
-        ))
+        )
     };
-    assert_contains(&restore_export("certified"), &model_hash);
-    let output = restore_export("pending");
-    assert!(
-        output.contains(&model_hash),
-        "known issue: the restore drops an ordered model: {output}"
-    );
+    let script = format!("! proofgate operator {} 2>&1", format_restore("damaged"));
+    let error = new_cluster.operator_shell.run_script(&script);
+    assert_contains(&error, "are not the ordered ones");
+    assert_contains(&error, "--round 0 selects the model before that order");
+    for export_name in ["certified", "advanced", "pending"] {
+        let earlier =
+            new_cluster.run_operator(&format!("{} --round 0", format_restore(export_name)));
+        assert!(!earlier.contains(&model_hash), "{export_name}: {earlier}");
+        new_cluster.run_operator(&format_restore(export_name));
+        let state = new_cluster.run_operator("log");
+        assert_contains(state.lines().last().unwrap(), &model_hash);
+    }
 }
