@@ -61,9 +61,52 @@ channel of the layer falls further. So "one bank has a feature that the others l
 The middle column refuses both, and loses .08 with honest banks. A table of momenta separates them for the momenta that it lists, and was the cause of two bugs. Only a retention that the framework states could
 separate them for all, and a file of tensors has none.
 
-Likewise, two honest banks of ten whose variance rises 25 times send what two banks with a wrong unit send. With a support of 0.25 instead of 0.28, a wrong bank with 26% of the weight passed (.232).
+### One honest bank that is far from the others
+
+Take ten banks, and multiply a column by `c` at one of them. In one world its customers' amounts are `c` times as large, and in the other it has the wrong unit. Every bank has the same rows in both, so all updates, codes
+and sums are equal in every round, and so is the model of any rule, even of one that sees each update unmasked. Only the rows on which the model is scored differ. The honest target asks for the plain mean of ten, whose variance is
+`(9 + c^2) / 10`, and the other target for that of nine, which is 1. For `c = 100`, the first costs the nine over 0.1. So no rule meets both on each bank's own rows. An added offset is the same.
+
+Admitting only a moderate `c` was rejected on paper. A change is measured against the published variance, so a bank that is admitted up to a factor in one round is admitted up to its square in the next.
+
+Omitting that bank stays within .004 of the plain mean on the rows of all banks, which is the honest target, because the plain mean harms the nine by more than it helps the one. Its own rows lose up to .06.
+`known_issue_far_change_of_one_honest_bank_has_the_plain_mean` shows it.
+
+## Two banks are enough
+
+At first every level needed a support of 28%, since a support of 25% had let a wrong bank with 26% of the weight pass (.232). That omitted two honest banks of ten. But the service has a bound on one bank's weight,
+which is 1 without sizes, so it can tell two banks from one heavy one. A level after the first now needs 1.25 times that bound, and more than a ninth of the weight.
+
+A new simulation of the same kind compared the candidates, on synthetic features only. Its attacker picks the worst of 48 updates, and forges no code. The rule was chosen on seed 1, and the table has seed 2. A cell is the
+largest loss at either momentum: on the rows of all honest banks, and after the slash on those of the banks that differ.
+
+| Case | 28% | Growth only | **Both: 1.25 banks, 11.2%** | 1.5 banks, 18% | The first level too |
+|---|---|---|---|---|---|
+| Two of ten multiply a column by 2 | .001 / .013 | 0 / .004 | 0 / .004 | 0 / .004 | 0 / 0 |
+| By 5 | .003 / .059 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| By 5, raw amounts | .016 / .045 | .001 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| By 100 | 0 / .116 | 0 / 0 | 0 / 0 | 0 / 0 | 0 / 0 |
+| Three of 20, by 5 | 0 / .050 | 0 / 0 | 0 / 0 | 0 / .050 | 0 / 0 |
+| One of ten, by 5 | 0 / .039 | 0 / .039 | 0 / .039 | 0 / .039 | 0 / .038 |
+| One of five, by 5 | .004 / .063 | .004 / .063 | .004 / .063 | .004 / .063 | .004 / .063 |
+| Two of ten add 3 deviations; the label has an interaction | 0 / .027 | 0 / .027 | 0 / .013 | 0 / .013 | 0 / .013 |
+| One of five does | 0 / .023 | 0 / .023 | 0 / .023 | 0 / .023 | 0 / .023 |
+| Six banks with means from -80 to 30 | .001 / 0 | .001 / 0 | 0 / 0 | .001 / 0 | 0 / 0 |
+| One of ten, or two of 20, in cents | .003 | .003 | .003 | .003 | .003 |
+| One of ten with years of two digits, from round 6 on | .001 | .001 | .001 | .001 | .001 |
+| One of ten with a wrong factor of 10 | 0 | 0 | 0 | 0 | .051 |
+| The same, with countries | .016 | .016 | .016 | .016 | .031 |
+| The same, and an honest bank has a factor of 1.5 | .051 | .048 | .046 | .051 | .047 |
+| One of 20 attacks from round 9, with countries | .007 | .007 | .007 | .007 | .007 |
+| The same from round 1, on raw amounts | .146 | .146 | .146 | .146 | .016 |
+| The same from round 9, and an honest bank has a factor of 3 | .138 | .138 | .138 | .138 | .138 |
+
+On seed 1, the honest factor of 1.5 admitted the wrong one only under the new rules (.048 against 0), and the last column did not stop the attack from round 1 (.150).
+
+**Cost.** Two banks that share a wrong unit or collude now set the statistics in a round of up to 17, and over a ninth of the banks do in a larger one. That took 28%. With sizes, two light banks that together weigh
+less than 1.25 times the bound are still omitted: their sums are those of one heavy bank.
 
 ## Later changes
 
-The table was not measured again after three fixes: [a heavy bank](bugs/one-heavy-bank-sets-the-statistics.md), [opposite shifts](bugs/opposite-shifts-cancel-their-support.md), which took a channel to 73 codes,
+The first table was not measured again after [the lower support](#two-banks-are-enough), or after three fixes: [a heavy bank](bugs/one-heavy-bank-sets-the-statistics.md), [opposite shifts](bugs/opposite-shifts-cancel-their-support.md), which took a channel to 73 codes,
 and [a wrong mean](bugs/wrong-mean-holds-the-running-mean.md).

@@ -36,12 +36,17 @@ const SHIFT_PER_DEVIATION: f64 = 2.0;
 /// The unit for a smaller variance. It is below the default epsilon of any layer.
 const NEGLIGIBLE_VARIANCE: f64 = 1.0 / (1u32 << 18) as f64;
 
-/// The mean fill of a level that admits the next: more than 1 bank in 4, and less than 3 in 10.
+/// The mean fill of the first level that admits the next: more than 1 bank in 4, and less than 3 in 10.
 const MIN_SUPPORT: f64 = 0.28;
 
 /// The same if one bank can have over a quarter of the weight: more than 1 bank in 3. A bank with a
 /// larger share must be followed, since the others cannot reach [`MIN_STEEP_SHARE`] for its features.
 const MIN_SUPPORT_WITH_HEAVY_BANK: f64 = 0.36;
+
+/// Only a bank beyond the bound fills a later level, so that one admits the next from a smaller mean fill:
+/// more than 1 bank in 9, and more than the heaviest possible bank times [`MIN_SUPPORTING_BANKS`].
+const MIN_LATER_SUPPORT: f64 = 0.112;
+const MIN_SUPPORTING_BANKS: f64 = 1.25;
 
 /// The mean fill that a direction needs if the net shift of the first level is opposite and has support:
 /// more than 1 bank in 9. Without it, the banks that correct a wrong mean would admit a larger shift from
@@ -158,6 +163,13 @@ impl Levels {
         } else {
             MIN_SUPPORT
         };
+        let max_share = f64::from(weights.max_per_bank) / f64::from(weights.total);
+        let later_support =
+            (MIN_SUPPORTING_BANKS * max_share).clamp(MIN_LATER_SUPPORT, min_support);
+        let has_support = |index, fill: f64| match index {
+            0 => fill.abs() >= min_support,
+            _ => fill.abs() >= later_support,
+        };
         let fills: [f64; CODE_COUNT] =
             std::array::from_fn(|index| f64::from(sums[index]) / full_sum);
         let (shift_fills, remainder) = fills.split_at(SHIFT_LEVEL_COUNT);
@@ -167,7 +179,7 @@ impl Levels {
 
         // A bank beyond the supported levels is limited to them, and one that fills two more counts
         // as unchanged. A variance cannot fall that far.
-        let count = count_admitted(growth_fills, |fill| fill.abs() >= min_support);
+        let count = count_admitted(growth_fills, has_support);
         let (supported_fills, [_, outlier_fill]) = split_admitted(growth_fills, count);
         let outlier_fill = outlier_fill.max(0.0);
         let supported = sum_levels(supported_fills, &self.growth_widths, outlier_fill);
@@ -175,11 +187,11 @@ impl Levels {
             0 => shift_fills[0],
             _ => magnitudes[index - 1],
         });
-        let max_count = count_admitted(&all_magnitudes, |fill| fill.abs() >= min_support);
+        let max_count = count_admitted(&all_magnitudes, has_support);
         let [rise, fall] = [1.0, -1.0].map(|sign| {
             let fills = select_direction(shift_fills, magnitudes, sign);
             let count = if fills[0] <= -min_support {
-                count_admitted(&fills, |fill| fill >= MIN_DIRECTION_SUPPORT).min(max_count)
+                count_admitted(&fills, |_, fill| fill >= MIN_DIRECTION_SUPPORT).min(max_count)
             } else {
                 max_count
             };
@@ -243,8 +255,8 @@ fn select_direction(fills: &[f64], magnitudes: &[f64], sign: f64) -> [f64; SHIFT
 }
 
 /// Returns the number of levels up to the one after the highest that has support.
-fn count_admitted(fills: &[f64], has_support: impl Fn(f64) -> bool) -> usize {
-    let highest = fills.iter().rposition(|&fill| has_support(fill));
+fn count_admitted(fills: &[f64], has_support: impl Fn(usize, f64) -> bool) -> usize {
+    let highest = (0..fills.len()).rfind(|&index| has_support(index, fills[index]));
     highest.map_or(1, |index| (index + 2).min(fills.len()))
 }
 

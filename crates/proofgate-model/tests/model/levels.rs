@@ -48,6 +48,7 @@ fn train_rounds(
     let feature_count = get_features(1, 0).unwrap().len();
     let mut plain = create_model(&vec![[0.0, 1.0]; feature_count + COMMON_CHANNEL_COUNT]);
     let (mut training, mut rng) = (Training::new("", plain.clone()), create_rng(1));
+    training.max_weight = wrong_weight.max(1) as u32;
     let run_round = |round| {
         let (mut updates, mut references) = (Vec::new(), Vec::new());
         for bank in 0..bank_count {
@@ -304,15 +305,10 @@ fn constant_means_of_honest_banks_converge_to_the_plain_mean() {
     assert!(offsets.iter().all(|&it| it < 0.01), "{offsets:?}");
 }
 
-/// That bank reaches a level whose predecessor has no support.
 #[test]
-#[should_panic(expected = "known issue: a far honest mean is limited")]
-fn known_issue_far_mean_of_one_honest_bank_has_the_plain_mean() {
+fn far_mean_of_one_honest_bank_among_distant_ones_has_the_plain_mean() {
     let offset = compute_max_offset(&[-80.0, 0.0, 10.0, 15.0, 20.0, 30.0]);
-    assert!(
-        offset < 0.5,
-        "known issue: a far honest mean is limited: the offset is {offset} deviations"
-    );
+    assert!(offset < 0.5, "the offset is {offset} deviations");
 }
 
 /// Returns the channel `[0, 1]` after a round of `banks`, each with its weight and its statistics.
@@ -403,18 +399,55 @@ fn known_issue_wrong_unit_of_the_smallest_variance_of_a_layer_is_omitted() {
     );
 }
 
-/// Such a bank cannot be told from one with a wrong unit.
 #[test]
-#[should_panic(expected = "known issue: an honest minority passes for a wrong unit")]
-fn known_issue_variance_that_rises_at_a_fifth_of_the_banks_has_the_plain_mean() {
-    let outcomes = train_rounds(LAYERS[0], [10, 0], |round, bank| {
-        let has_changed = round >= CHANGE_ROUND && bank < 2;
-        Some(vec![[0.0, if has_changed { 100.0 } else { 1.0 }]])
-    });
-    let deviation = find_deviation(&outcomes, 0.7..=1.4);
+fn variance_that_rises_at_a_fifth_of_the_banks_has_the_plain_mean() {
+    for (bank_count, changed_count) in [(10, 2), (20, 4), (20, 3)] {
+        for variance in [25.0, 100.0, 10_000.0] {
+            let outcomes = train_rounds(LAYERS[0], [bank_count, 0], |round, bank| {
+                let has_changed = round >= CHANGE_ROUND && bank < changed_count;
+                Some(vec![[0.0, if has_changed { variance } else { 1.0 }]])
+            });
+            let context = (bank_count, changed_count, variance);
+            assert_eq!(find_deviation(&outcomes, 0.7..=1.4), None, "{context:?}");
+        }
+    }
+}
+
+/// The sums of both rounds are equal, so only the bound on one weight separates them.
+#[test]
+fn far_change_of_a_fifth_of_the_weight_is_omitted_if_it_can_be_one_bank() {
+    let (far, unchanged) = ([100.0, 10_000.0], [0.0, 1.0]);
+    let mut banks = vec![(1, unchanged); 8];
+    banks.push((2, far));
+    assert_eq!(publish_channel(&banks), unchanged);
+    banks.splice(8.., [(1, far); 2]);
+    let [mean, variance] = publish_channel(&banks);
+    assert_near(mean, 20.0, 0.01);
+    assert_near(variance, 2_000.8, 0.1);
+}
+
+#[test]
+fn far_change_of_a_tenth_of_the_banks_is_omitted() {
+    let mut banks = [(1, [0.0, 1.0]); 100];
+    banks[..10].fill((1, [100.0, 10_000.0]));
+    assert_eq!(publish_channel(&banks), [0.0, 1.0]);
+}
+
+/// These are the inputs of a bank with a wrong unit or offset, whose change must be omitted.
+#[test]
+#[should_panic(expected = "known issue: one honest bank passes for a wrong one")]
+fn known_issue_far_change_of_one_honest_bank_has_the_plain_mean() {
+    let find_own_deviation = |own: [f64; 2]| {
+        let outcomes = train_rounds(LAYERS[0], [10, 0], |round, bank| {
+            let has_changed = round >= CHANGE_ROUND && bank == 0;
+            Some(vec![if has_changed { own } else { [0.0, 1.0] }])
+        });
+        find_deviation(&outcomes, 0.7..=1.4)
+    };
     assert_eq!(
-        deviation, None,
-        "known issue: an honest minority passes for a wrong unit"
+        [[0.0, 100.0], [20.0, 1.0]].map(find_own_deviation),
+        [None, None],
+        "known issue: one honest bank passes for a wrong one"
     );
 }
 
@@ -487,9 +520,10 @@ fn server_step_matches_its_specification() {
     // Per channel: the variance, the number of 10 banks that fill the first levels of the shift
     // and of the growth, the numbers with each flag, and the expected mean and variance.
     type Channel = (f64, [i16; 4], [i16; 4], [i16; 2], [f64; 2]);
-    let channels: [Channel; 7] = [
-        (4.0, [2, 2, 0, 0], [-2, 0, 0, 0], [0, 0], [0.6, 1.6]),
-        (4.0, [-3, -1, 0, 0], [10, 5, 2, 1], [0, 0], [-1.8, 62.8]),
+    let channels: [Channel; 8] = [
+        (4.0, [2, 1, 0, 0], [-2, 0, 0, 0], [0, 0], [0.6, 1.6]),
+        (4.0, [2, 2, 0, 0], [10, 5, 2, 1], [0, 0], [2.4, 120.4]),
+        (4.0, [-3, -1, 0, 0], [10, 5, 1, 1], [0, 0], [-1.8, 48.4]),
         (4.0, [2, 1, 1, 1], [2, 1, 1, 1], [0, 0], [0.3, 5.2]),
         (4.0, [0; 4], [0, 1, 1, 0], [6, 0], [0.0, 4.0]),
         (4.0, [0; 4], [0, 1, 1, 0], [8, 8], [0.0, 22.0]),

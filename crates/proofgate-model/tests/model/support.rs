@@ -4,8 +4,8 @@ use std::fmt::{Debug, Display};
 
 use half::{bf16, f16};
 use proofgate_model::{
-    Dtype, Model, ModelUpdate, OptimizerState, PlanInputs, RoundReport, StepResult, TensorView,
-    TrainingPlan, TrainingSettings, UpdateProfile, encode_update, evaluate_aggregate,
+    Dtype, Model, ModelUpdate, OptimizerState, PlanInputs, RoundReport, StepResult, SumWeights,
+    TensorView, TrainingPlan, TrainingSettings, UpdateProfile, encode_update, evaluate_aggregate,
     take_server_step,
 };
 use rand::SeedableRng;
@@ -124,6 +124,8 @@ pub struct Training {
     pub min_participants: u32,
     /// Whether the rules are those of a round with weights. The sums are unweighted either way.
     pub has_weights: bool,
+    /// The number of updates in a sum that can stand for one heavy bank.
+    pub max_weight: u32,
     step_gain: f64,
     optimizer_state: OptimizerState,
     rng: StdRng,
@@ -138,6 +140,7 @@ impl Training {
             round: 1,
             min_participants: 1,
             has_weights: false,
+            max_weight: 1,
             step_gain: 1.0,
             optimizer_state: OptimizerState::default(),
             rng: create_rng(0),
@@ -185,11 +188,15 @@ impl Training {
             |index: usize| updates.iter().map(|update| i32::from(update[index])).sum();
         let sum: Vec<i32> = (0..updates[0].len()).map(sum_coordinate).collect();
         let (plan, count) = (self.resolve_plan(), updates.len() as u32);
+        let weights = SumWeights {
+            total: count,
+            max_per_bank: self.max_weight,
+        };
         StepResult {
             model: self.model,
             optimizer_state: self.optimizer_state,
             ..
-        } = take_server_step(&self.model, &self.optimizer_state, &plan, &sum, count).unwrap();
+        } = take_server_step(&self.model, &self.optimizer_state, &plan, &sum, weights).unwrap();
         Model::decode(self.model.as_bytes().clone()).unwrap();
         let evaluation = evaluate_aggregate(
             &plan,
