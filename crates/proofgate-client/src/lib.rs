@@ -57,7 +57,7 @@ pub use bank::Bank;
 pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeouts};
 pub use error::Error;
 pub use observation::{Answer, Observation, Observer};
-pub use operator::{Operator, ReplacementProgress, RetainedData};
+pub use operator::{EvictionOptions, Operator, ReplacementProgress, RetainedData};
 pub use reads::CertifiedRound;
 pub use receipt_file::{ReceiptFile, read_receipt};
 pub use refusal::{RefusalError, SignedRefusal, read_refusal};

@@ -17,7 +17,9 @@ use proofgate_proto::{
     operator::{Administration, GetAdministration, GetChainHead, SignCharter},
 };
 
-pub use self::{replacement::ReplacementProgress, retained::RetainedData};
+pub use self::{
+    eviction::EvictionOptions, replacement::ReplacementProgress, retained::RetainedData,
+};
 use crate::{Error, OperatorConfig, Session, answer_error::AnswerError, failover::Schedule};
 
 /// An operator. Clones share their state.

@@ -75,6 +75,9 @@ enum OperatorCommand {
         /// Accept a coordinator that has never been in the committee, such as one that is joining
         #[arg(long)]
         non_member: bool,
+        /// Go on if the command says that the members may lack a confirmed order. The cluster is then paused
+        #[arg(long)]
+        accept_lost_orders: bool,
     },
     /// Add a coordinator between two rounds, once it has caught up. It takes the seat of an evicted one, if there is one
     AddCoordinator {
@@ -259,6 +262,7 @@ impl OperatorOptions {
             OperatorCommand::Evict {
                 coordinator,
                 non_member,
+                accept_lost_orders,
             } => {
                 // The evicted coordinator may lead, and ignore orders.
                 let restate = tokio::time::timeout(RESTATE_TIMEOUT, operator.restate_version_1());
@@ -267,10 +271,11 @@ impl OperatorOptions {
                         "cannot check that orders restate the revocations, the drains and the pause of release 0.1; check `proofgate operator roster` afterwards"
                     );
                 }
-                let settled = match non_member {
-                    true => operator.evict_non_member(coordinator).await?,
-                    false => operator.evict_coordinator(coordinator).await?,
+                let options = proofgate_client::EvictionOptions {
+                    allows_non_member: non_member,
+                    accepts_lost_orders: accept_lost_orders,
                 };
+                let settled = operator.run_eviction(coordinator, options).await?;
                 if let Some(certificate) = settled {
                     let result = certificate
                         .get_publication()

@@ -21,6 +21,15 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Operator;
 use crate::Error;
 
+/// What an eviction accepts that it otherwise refuses.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EvictionOptions {
+    /// The coordinator may be one that has never been in the committee.
+    pub allows_non_member: bool,
+    /// The members may lack a confirmed order. The cluster is then paused.
+    pub accepts_lost_orders: bool,
+}
+
 impl Operator {
     /// Revokes `evicted` and its site, whatever it does, and restarts the cluster without it. The
     /// other members that are up must be a majority of the committee. Returns the certificate of the round that the
@@ -29,7 +38,7 @@ impl Operator {
         &self,
         evicted: CoordinatorId,
     ) -> Result<Option<Certificate>, Error> {
-        self.run_eviction(evicted, false).await
+        self.run_eviction(evicted, EvictionOptions::default()).await
     }
 
     /// Does the same as [`Self::evict_coordinator`], even if `evicted` has never been in the committee.
@@ -37,13 +46,18 @@ impl Operator {
         &self,
         evicted: CoordinatorId,
     ) -> Result<Option<Certificate>, Error> {
-        self.run_eviction(evicted, true).await
+        let options = EvictionOptions {
+            allows_non_member: true,
+            ..EvictionOptions::default()
+        };
+        self.run_eviction(evicted, options).await
     }
 
-    async fn run_eviction(
+    /// Does the same as [`Self::evict_coordinator`], with `options`.
+    pub async fn run_eviction(
         &self,
         evicted: CoordinatorId,
-        allows_non_member: bool,
+        options: EvictionOptions,
     ) -> Result<Option<Certificate>, Error> {
         let identity = self.0.get_identity();
         let keys = DriverKeys {
@@ -53,8 +67,9 @@ impl Operator {
             nonce: rand::random(),
         };
         let (consortium, committees) = (self.0.0.consortium.clone(), self.0.get_committees());
-        let mut driver =
-            Driver::new(consortium, &committees, keys, evicted).allow_non_member(allows_non_member);
+        let mut driver = Driver::new(consortium, &committees, keys, evicted)
+            .allow_non_member(options.allows_non_member)
+            .accept_lost_orders(options.accepts_lost_orders);
         let (start, mut calls, mut failure) = (Instant::now(), FuturesUnordered::new(), None);
         loop {
             let step = driver.advance(start.elapsed());
@@ -65,6 +80,11 @@ impl Operator {
                     if let Some(member) = driver.find_replacement() {
                         tracing::warn!(
                             "coordinator {member} has replaced coordinator {evicted} at the same site; if that site is hacked, evict it too"
+                        );
+                    }
+                    if driver.must_pause() {
+                        tracing::warn!(
+                            "the cluster is paused, and may lack confirmed orders; repeat those that `proofgate operator log` lacks, and then run `proofgate operator resume`"
                         );
                     }
                     return Ok(certificate);

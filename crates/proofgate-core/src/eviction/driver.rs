@@ -65,6 +65,16 @@ pub enum EvictionError {
     )]
     ForkedOrders { absent: Vec<CoordinatorId> },
     #[error(
+        "the members may lack a confirmed order: {} neither a log nor an order record, and the last order that is kept is {last_order:?}{}. Put back a data directory if you can. Otherwise pass --accept-lost-orders, which pauses the cluster, and repeat the missing orders before you resume",
+        describe_members(empty),
+        describe_absence(absent)
+    )]
+    UnknownOrders {
+        empty: Vec<CoordinatorId>,
+        absent: Vec<CoordinatorId>,
+        last_order: String,
+    },
+    #[error(
         "no member holds every certificate up to round {round}{}; if a replaced coordinator does, copy its state as docs/membership.md describes",
         describe_absence(absent)
     )]
@@ -103,6 +113,9 @@ pub struct Driver {
     keys: DriverKeys,
     evicted: CoordinatorId,
     allows_non_member: bool,
+    accepts_lost_orders: bool,
+    /// Whether the restart pauses the cluster, since it may lack a confirmed order.
+    must_pause: bool,
     phase: Phase,
     /// The members that were asked, and their responses.
     asked: Vec<Member>,
@@ -140,6 +153,8 @@ impl Driver {
             keys,
             evicted,
             allows_non_member: false,
+            accepts_lost_orders: false,
+            must_pause: false,
             phase: Phase::Start,
             asked: Vec::new(),
             responses: BTreeMap::new(),
@@ -156,6 +171,18 @@ impl Driver {
     pub fn allow_non_member(mut self, is_allowed: bool) -> Self {
         self.allows_non_member = is_allowed;
         self
+    }
+
+    /// Sets whether to go on if the members may lack a confirmed order. The cluster is then paused, so that the
+    /// operator can repeat that order before a round opens.
+    pub fn accept_lost_orders(mut self, is_accepted: bool) -> Self {
+        self.accepts_lost_orders = is_accepted;
+        self
+    }
+
+    /// Returns whether this attempt pauses the cluster, since it may lack a confirmed order.
+    pub fn must_pause(&self) -> bool {
+        self.must_pause
     }
 
     /// Returns the member that has replaced the evicted coordinator at its own site, if there is one.
@@ -277,6 +304,7 @@ impl Driver {
             let evicted = self.evicted;
             return Err(EvictionError::Replaced { evicted, member });
         }
+        self.check_order_witnesses()?;
         self.epoch = frozen_epoch.unwrap_or(0).max(epoch) + 1;
         if is_interrupted {
             return Ok(self.freeze_signers());
@@ -284,6 +312,32 @@ impl Driver {
         let model_length = self.state.model.map_or(0, |(state, _)| state.model.length);
         let end_time = now + compute_finish_timeout(model_length);
         Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(0)))
+    }
+
+    /// Fails if a majority may have confirmed an order that no response holds, unless the operator accepts that.
+    /// Returns whether it may have. A member without an order record is a witness only as long as it has its log.
+    fn check_order_witnesses(&self) -> Result<bool, EvictionError> {
+        let empty = self.responses.iter().filter_map(|(&id, response)| {
+            let member = select_state(response)?;
+            (!member.has_order_record && member.transcript.orders.is_empty()).then_some(id)
+        });
+        let empty = Vec::from_iter(empty);
+        let unknown_count = self.committee.members.len() - self.responses.len() + empty.len();
+        let transcripts = Vec::from_iter(&self.transcripts);
+        let may_lack_order = !empty.is_empty()
+            && (unknown_count >= self.committee.get_majority()
+                || self.state.may_lack_order(&transcripts, unknown_count));
+        if may_lack_order && !self.accepts_lost_orders {
+            let last_order = self.state.operations.last();
+            return Err(EvictionError::UnknownOrders {
+                empty,
+                absent: self.list_absent(),
+                last_order: last_order.map_or("none".into(), |record| {
+                    record.description.chars().take(200).collect()
+                }),
+            });
+        }
+        Ok(may_lack_order)
     }
 
     /// The evicted coordinator may know the sum of a sealed round, so that is aborted only after `end_time`.
@@ -350,8 +404,7 @@ impl Driver {
         let announcements = self.transcripts.iter().flat_map(|it| &it.announcements);
         let announcements = announcements.filter(|signed| signed.statement.round == round);
         resolution.announcements = announcements.cloned().collect();
-        let absent = self.list_remaining().filter(|it| !self.asked.contains(it));
-        let absent = Vec::from_iter(absent.map(|member| member.id));
+        let absent = self.list_absent();
         if round > 1 && resolution.previous.is_none() {
             return Err(EvictionError::MissingCertificates {
                 round: round - 1,
@@ -363,6 +416,7 @@ impl Driver {
         if !absent.is_empty() && self.state.may_lack_order(&transcripts, absent.len() + 1) {
             return Err(EvictionError::ForkedOrders { absent });
         }
+        self.must_pause = self.check_order_witnesses()?;
         (resolution.decide(&self.consortium))
             .map_err(|denial| EvictionError::Unresolved { denial, absent })?;
         Ok(self.send(Phase::Resolve, Request::Resolve(resolution)))
@@ -466,6 +520,7 @@ impl Driver {
         for (index, operation) in self
             .register_members()
             .into_iter()
+            .chain(self.must_pause.then_some(Operation::Pause))
             .chain(evictions)
             .enumerate()
         {
@@ -527,6 +582,11 @@ impl Driver {
         })
     }
 
+    fn list_absent(&self) -> Vec<CoordinatorId> {
+        let absent = self.list_remaining().filter(|it| !self.asked.contains(it));
+        absent.map(|member| member.id).collect()
+    }
+
     fn select_responses<'a, T>(&'a self, select: impl Fn(&'a Response) -> Option<T>) -> Vec<T> {
         self.responses.values().filter_map(select).collect()
     }
@@ -550,6 +610,11 @@ impl Driver {
     fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
         Signed::sign(statement, self.keys.operator, &self.keys.signing_key)
     }
+}
+
+fn describe_members(ids: &[CoordinatorId]) -> String {
+    let names = ids.iter().map(|id| format!("coordinator-{id}")).join(", ");
+    format!("{names} {}", if ids.len() == 1 { "has" } else { "have" })
 }
 
 fn describe_absence(absent: &[CoordinatorId]) -> String {

@@ -82,4 +82,6 @@ pub struct MemberState {
     pub frozen_epoch: u32,
     /// Whether it has left Raft.
     pub is_suspended: bool,
+    /// Whether it has an order record, so that `transcript` has every order that it has confirmed.
+    pub has_order_record: bool,
 }

@@ -1,10 +1,14 @@
 //! A remaining coordinator's decisions in an eviction.
 
+use std::sync::Arc;
+
 use super::MemberState;
 use crate::{
     BlobRef, Consortium, Participants, Signed, Statement, Violation,
     signer::{Eviction, RecordSummary},
-    state::{ClusterState, ReceiptBatch, Restart, RestartOrder, StateError, Transcript},
+    state::{
+        ClusterState, Operation, Order, ReceiptBatch, Restart, RestartOrder, StateError, Transcript,
+    },
 };
 
 /// One coordinator, as it is between two restarts of its process.
@@ -33,6 +37,15 @@ impl Responder<'_> {
             || self.restart_epoch < self.record.frozen_epoch
     }
 
+    /// Returns the chain of the log, or that of the order record if the log lacks one of its orders.
+    pub fn get_orders(&self) -> &[Arc<Signed<Order>>] {
+        let chain = &self.state.operator_chain;
+        match &self.record.order_record {
+            Some(record) if !record.is_covered_by(chain) => record.get_orders(),
+            _ => chain.get_orders(),
+        }
+    }
+
     /// Returns the answer to `ReadTranscript`. `read_participants` reads a blob from the local disk: the
     /// signers of a certificate hold its acceptances there, whatever the leader has done to their ledgers.
     pub fn describe_state(
@@ -41,6 +54,7 @@ impl Responder<'_> {
         read_participants: impl Fn(BlobRef) -> Option<Participants>,
     ) -> MemberState {
         let (mut transcript, record) = (self.state.to_transcript(with_receipts), self.record);
+        transcript.orders = self.get_orders().to_vec();
         transcript.certificates.extend(record.predecessor.clone());
         (transcript.committee_changes).extend(record.committee_change.clone());
         let predecessor = record.predecessor.iter().map(|signed| &signed.statement);
@@ -58,6 +72,7 @@ impl Responder<'_> {
             log_epoch: self.state.get_epoch(),
             frozen_epoch: record.frozen_epoch,
             is_suspended: self.is_suspended,
+            has_order_record: record.order_record.is_some(),
         }
     }
 
@@ -71,7 +86,9 @@ impl Responder<'_> {
         let ordered = ClusterState::restore(self.consortium, &[transcript]);
         ordered.operator_chain.verify(eviction)?;
         let (signer, domain) = (eviction.signer, Eviction::DOMAIN);
+        let revocation = Operation::Revoke(signer);
         if self.state.roster.is_revoked(signer)
+            || (self.get_orders().iter()).any(|order| order.statement.operation == revocation)
             || ordered.roster.is_revoked(signer)
             || ordered.operator_chain.get_head() != eviction.statement.order
         {

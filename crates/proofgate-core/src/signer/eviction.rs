@@ -16,7 +16,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Denial, Record, Rule, Unsynced,
+    Denial, OrderRecord, Record, Rule, Unsynced,
     record::{Freeze, FrozenRecord, SignedResult},
     rule::Rules,
     signer_state::Signer,
@@ -88,6 +88,8 @@ pub struct RecordSummary {
     pub predecessor: Option<Arc<Endorsed<Certificate>>>,
     /// The change that installed its committee.
     pub committee_change: Option<Endorsed<Committee>>,
+    /// The orders that it has applied, unless it has never recorded them.
+    pub order_record: Option<Arc<OrderRecord>>,
 }
 
 /// How far a signer is from ending what it has sealed. Each field is a round number, or 0.
@@ -248,6 +250,7 @@ impl Signer {
             certificate: record.certificate.clone(),
             predecessor: record.predecessor.clone(),
             committee_change: record.committee_change.as_deref().cloned(),
+            order_record: self.order_record.clone(),
         }
     }
 

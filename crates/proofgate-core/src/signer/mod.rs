@@ -15,6 +15,7 @@ mod chain;
 mod eviction;
 mod keys;
 mod open_round;
+mod order_record;
 mod record;
 mod release;
 mod round;
@@ -31,6 +32,7 @@ pub use eviction::{
     Eviction, RecordSummary, Report, Resolution, SealProgress, Settlement, SignedSettlement,
 };
 pub use keys::{RoundKeys, SubsetKey, UnusableKey};
+pub use order_record::OrderRecord;
 use proofgate_proof::{KeyError, SecretKey};
 pub use record::{Record, RecordError, Unsynced};
 pub use release::ReleaseKey;
@@ -67,6 +69,7 @@ impl Signer {
             rules: Rules::default(),
             issued: (record.clone(), 0),
             record,
+            order_record: None,
             consortium: consortium.clone(),
             committees: CommitteeChain::new(consortium),
             predecessor: None,
@@ -163,7 +166,7 @@ impl Signer {
             };
             (self.record.certificate, self.record.successor, self.round) = (None, None, None);
         }
-        Ok(())
+        self.follow_orders(state)
     }
 
     /// Records the promise that a signature on `subject` makes, and returns what to sign.

@@ -169,6 +169,7 @@ impl Signer {
         let continues_model =
             announcement.cluster_id == committee.cluster_id && announcement.follows(predecessor);
         rules.check(Rule::ContinuesModel, continues_model)?;
+        self.check_named_orders(state, announcement)?;
         let charter = self.consortium.get_charter();
         let floor = charter.map_or(1, |charter| charter.get_floor(announcement.round));
         // The announcement's digest thus determines the classes, and the seal the weights.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use proofgate_proof::SecretKey;
 
-use super::{open_round::OpenRound, record::Record, rule::Rules};
+use super::{OrderRecord, open_round::OpenRound, record::Record, rule::Rules};
 use crate::{Certificate, CommitteeChain, Consortium, CoordinatorId, Endorsed};
 
 /// The secrets of one coordinator.
@@ -23,6 +23,7 @@ pub struct Signer {
     pub(super) keys: SignerKeys,
     pub(super) rules: Rules,
     pub(super) record: Record,
+    pub(super) order_record: Option<Arc<OrderRecord>>,
     /// The record of the latest output, and the number of changes until then.
     pub(super) issued: (Record, u64),
     /// From this coordinator's own `consortium.toml`, which no log can change.

@@ -203,46 +203,6 @@ fn known_issue_leader_closes_a_round_early() {
     );
 }
 
-/// Coordinators 1 to 3 confirm the revocation, and 3 then loses its data directory. Coordinator 4 has lagged.
-#[test]
-#[should_panic(expected = "known issue: a round opens without a confirmed order")]
-fn known_issue_coordinator_with_an_empty_disk_forgets_a_confirmed_order() {
-    let consortium = create_consortium(4);
-    let mut confirmed = Cluster::configure(&consortium);
-    let mut stale = fork_cluster(&confirmed);
-    confirmed
-        .operate(Operation::Revoke(BankId(3).into()))
-        .unwrap();
-    let mut signers = [3, 4].map(|id| {
-        (
-            id,
-            create_signer(CoordinatorId(id), &consortium, Record::default()),
-        )
-    });
-    signers[0].1.follow_certificates(&confirmed.state).unwrap();
-    stale.offer_keys();
-    stale.endorse(HACKED.0);
-    assert!(
-        stale
-            .state
-            .check_snapshot(&consortium, &confirmed.state)
-            .is_err()
-    );
-    if (stale
-        .state
-        .check_snapshot(&consortium, &ClusterState::new(&consortium)))
-    .is_ok()
-    {
-        for (id, signer) in &mut signers {
-            log_signatures(&mut stale, *id, signer);
-        }
-    }
-    assert!(
-        !is_announced(&stale),
-        "known issue: a round opens without a confirmed order"
-    );
-}
-
 /// The leader forks the log before the refusal, and replays the signed order once it is valid.
 #[test]
 #[should_panic(expected = "known issue: a refused order takes effect")]

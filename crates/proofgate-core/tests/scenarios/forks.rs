@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use proofgate_core::{
+    signer::Record,
     state::{StateError, *},
     *,
 };
@@ -208,4 +209,35 @@ fn majority_of_a_smaller_committee_announces_no_round() {
             found: 6
         })
     );
+}
+
+/// The signer has confirmed a revocation, and its coordinator has then lost the log. The leader leaves the order
+/// out of the new log, or logs it after the round has opened.
+#[test]
+fn signer_with_an_empty_disk_signs_no_round_without_a_confirmed_order() {
+    let consortium = create_consortium(4);
+    let mut confirmed = Cluster::configure(&consortium);
+    let mut stale = fork_cluster(&confirmed);
+    let revocation = Operation::Revoke(BankId(3).into());
+    let command = create_operate_command(&confirmed.state, 1_000, revocation);
+    confirmed.apply(command.clone());
+    let create = || create_signer(CoordinatorId(3), &consortium, Record::default());
+    let mut confirming = create();
+    confirming.follow_orders(&confirmed.state).unwrap();
+    let record = confirming.get_order_record().cloned();
+    let is_signed = |record, state: &ClusterState| {
+        let unsynced = create().with_order_record(record).sign_logged(state);
+        let Ok(output) = unsynced.sync(|_| Ok::<_, std::convert::Infallible>(()));
+        !output.signatures.is_empty()
+    };
+
+    stale.offer_keys();
+    assert!(is_signed(None, &stale.state));
+    assert!(!is_signed(record.clone(), &stale.state));
+    stale.apply(command);
+    assert_eq!(stale.state.operator_chain, confirmed.state.operator_chain);
+    assert!(is_signed(None, &stale.state));
+    assert!(!is_signed(record.clone(), &stale.state));
+    confirmed.offer_keys();
+    assert!(is_signed(record, &confirmed.state));
 }

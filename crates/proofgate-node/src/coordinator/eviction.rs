@@ -24,7 +24,7 @@ use proofgate_core::{
     eviction::{MemberState, Responder},
     protobuf::Message,
     signer::{Report, SealProgress, SignedSettlement},
-    state::{ClusterState, Exclusions, Restart, RestartOrder},
+    state::{ClusterState, Exclusions, Operation, Order, Restart, RestartOrder, Transcript},
     timeouts::{CALL_TIMEOUT, SEAL_LIMIT_TIMEOUT},
 };
 use proofgate_proto::{
@@ -248,7 +248,13 @@ impl Evictor {
     ) -> Result<MemberState, Status> {
         drop(self.transition.lock().await);
         let describe = move |responder: &Responder, node: &Node| {
-            if is_pinned_operator(responder.state, &peer) {
+            let is_added = |order: &Arc<Signed<Order>>| {
+                matches!(&order.statement.operation, Operation::AddOperator(added)
+                    if (added.get_principal(), added.key) == (peer.principal, peer.public_key))
+            };
+            if is_pinned_operator(responder.state, &peer)
+                || responder.get_orders().iter().any(is_added)
+            {
                 return responder
                     .describe_state(with_receipts, |blob| read_participants(node, blob));
             }
@@ -259,7 +265,10 @@ impl Evictor {
                 ..*responder
             };
             let transcript = match responder.is_suspended {
-                true => without_log.describe_state(false, |_| None).transcript,
+                true => Transcript {
+                    orders: Vec::new(),
+                    ..without_log.describe_state(false, |_| None).transcript
+                },
                 false => state.to_transcript(false),
             };
             MemberState {

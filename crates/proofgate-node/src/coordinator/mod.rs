@@ -24,6 +24,7 @@ mod mask_sums;
 mod model_orders;
 mod model_parts;
 mod operator_api;
+mod order_file;
 mod proof_copies;
 mod refusal_relay;
 mod rejoin;
@@ -160,6 +161,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
     tasks.spawn(replica.clone().take_snapshots());
     tasks.spawn(retained::sync_certificates(replica.clone()));
+    tasks.spawn(signer.clone().follow_orders());
     tasks.spawn(history.clone().record_rounds());
     tasks.spawn(claim_review::review_claims(
         key_holder.clone(),
@@ -245,6 +247,7 @@ fn add_client_routes(
         node,
         replica,
         leader_connection,
+        signer,
         signatures,
         distributor,
         blobs,
@@ -272,6 +275,7 @@ fn add_client_routes(
         replica: replica.clone(),
         applied: applied.clone(),
         leader_connection: leader_connection.clone(),
+        signer: signer.clone(),
         blobs: blobs.clone(),
         status,
     });

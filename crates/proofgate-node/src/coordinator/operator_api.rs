@@ -18,7 +18,7 @@ use proofgate_proto::{
 use proofgate_transport::{Peer, Router, Status};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{blobs::BlobStore, status::StatusReporter};
+use super::{blobs::BlobStore, signing::LocalSigner, status::StatusReporter};
 use crate::{
     leader_connection::LeaderConnection,
     monitor::ClusterSource,
@@ -32,6 +32,7 @@ pub(super) struct OperatorApi {
     pub replica: Arc<Replica>,
     pub applied: Arc<AppliedState>,
     pub leader_connection: Arc<LeaderConnection>,
+    pub signer: LocalSigner,
     pub blobs: Arc<BlobStore>,
     pub status: Arc<StatusReporter>,
 }
@@ -87,6 +88,7 @@ async fn find_order(
         .iter()
         .any(|order| order.statement.id == id);
     api.replica.sync_applied().await?;
+    api.signer.record_orders().await?;
     Ok(is_applied && !crate::failpoint::trigger("find_order"))
 }
 

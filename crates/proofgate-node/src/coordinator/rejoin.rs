@@ -125,6 +125,7 @@ impl Rejoiner {
             return Ok(());
         }
         let has_caught_up = has_log
+            && self.signer.record_orders().await.is_ok()
             && self.blobs.restore_blobs().await.is_ok()
             && self.proofs.restore_proofs().await.is_ok();
         let result = if has_caught_up && is_awaited {

@@ -1,6 +1,7 @@
 //! Drives the signer: loads its keys, and syncs its record before any of its outputs is used.
 
 use std::{
+    convert::Infallible,
     fs::{self, File},
     io,
     os::unix::fs::FileExt,
@@ -18,14 +19,17 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Committee, CoordinatorId, Principal, PublicKey, Signed,
     closing::RoundPacer,
-    signer::{Denial, Record, RecordSummary, Signer, SignerKeys, SubsetKey, Unsynced},
+    signer::{Denial, OrderRecord, Record, RecordSummary, Signer, SignerKeys, SubsetKey, Unsynced},
     state::{ClusterState, Subject},
+    timeouts::RETRY_DELAY,
 };
 use proofgate_proof::{KeyError, SecretKey};
 use proofgate_proto::bank::HasLeftUnsealed;
 use proofgate_transport::{Peer, Router, Status};
+use tokio::time::sleep;
 use zeroize::Zeroizing;
 
+use super::order_file::{ORDER_FILE_NAME, OrderFile};
 use crate::{
     failpoint,
     files::write_durably,
@@ -79,6 +83,7 @@ pub(super) struct StoredSigner {
     signer: Mutex<Signer>,
     wrapping_key: PublicKey,
     file: File,
+    order_file: OrderFile,
     /// The latest durable revision. What was read at the start may be only in the page cache.
     synced_revision: Mutex<Option<u64>>,
     /// Held until a write of the record has ended, so that a hung disk blocks one thread.
@@ -111,6 +116,7 @@ impl StoredSigner {
             write_durably(&path, &[&Record::default().encode()])
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
+        let order_file = OrderFile::open(directory, !has_record)?;
         if !has_record {
             write_key(&key_path, RECORDED_KEY_PREFIX, &wrapping_key)?;
         }
@@ -125,7 +131,8 @@ impl StoredSigner {
         };
         let wrapping_key = PublicKey(keys.wrapping_key.get_public_key());
         let stored_round = Some(record.first_unsealed_round).filter(|&round| round > 0);
-        let signer = Signer::new(keys, &node.consortium, record);
+        let signer =
+            Signer::new(keys, &node.consortium, record).with_order_record(order_file.get_stored());
         // A record of release 0.3 says nothing of earlier rounds, and none was kept before the charter.
         let (round, is_sealed) = signer.get_seal_state();
         let charter = node.consortium.get_charter();
@@ -142,6 +149,7 @@ impl StoredSigner {
             signer: Mutex::new(signer),
             last_sealed_round: first_unsealed_round.saturating_sub(1).into(),
             file,
+            order_file,
             synced_revision: Mutex::new(None),
             write_turn: Arc::default(),
             synced_history_length: AtomicUsize::new(0),
@@ -172,6 +180,11 @@ impl StoredSigner {
     fn has_left_unsealed(&self, round: u64) -> bool {
         let signer = self.signer.lock();
         self.last_sealed_round.load(Relaxed) < round && round < signer.get_seal_state().0
+    }
+
+    fn find_unsynced_orders(&self) -> Option<Arc<OrderRecord>> {
+        let record = self.signer.lock().get_order_record().cloned();
+        record.filter(|record| !self.order_file.is_stored(record))
     }
 
     fn store_record(&self, revision: u64, record: &Record) -> io::Result<()> {
@@ -266,17 +279,54 @@ impl LocalSigner {
     ) -> Result<T, Status> {
         let (unsynced, stored) = (self.run_step(step)?, self.stored.clone());
         self.sync_history().await?;
+        self.sync_orders().await?;
         let revision = unsynced.get_revision();
         let turn = stored.write_turn.clone().lock_owned().await;
         let sync = move || {
             let _turn = turn;
             unsynced.sync(|record| stored.store_record(revision, record))
         };
-        run_blocking(sync).await.map_err(|error| {
-            let message = format!("cannot write {RECORD_FILE_NAME}: {error}");
-            self.node.monitor.raise_alarm("disk_error", message.clone());
-            to_retry(message)
-        })
+        (run_blocking(sync).await).map_err(|error| self.report_write_error(RECORD_FILE_NAME, error))
+    }
+
+    /// Returns once every applied order is durable in the order record. Fails while the log lacks a recorded one.
+    pub async fn record_orders(&self) -> Result<(), Status> {
+        self.run_step(|signer, state| signer.follow_orders(state))?;
+        self.sync_orders().await
+    }
+
+    /// Records each order as soon as it is applied, also if no operator asks this coordinator to confirm it.
+    pub async fn follow_orders(self) -> Infallible {
+        let mut recorded_head = None;
+        loop {
+            let find_new_head = |state: &ClusterState| {
+                Some(state.operator_chain.get_head()).filter(|&head| Some(head) != recorded_head)
+            };
+            let head = self.applied.wait_for(find_new_head).await;
+            match self.record_orders().await {
+                Ok(()) => recorded_head = Some(head),
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
+        }
+    }
+
+    async fn sync_orders(&self) -> Result<(), Status> {
+        let stored = self.stored.clone();
+        if stored.find_unsynced_orders().is_none() {
+            return Ok(());
+        }
+        let turn = stored.write_turn.clone().lock_owned().await;
+        let sync = move || {
+            let (_turn, record) = (turn, stored.find_unsynced_orders());
+            record.map_or(Ok(()), |record| stored.order_file.store_record(record))
+        };
+        (run_blocking(sync).await).map_err(|error| self.report_write_error(ORDER_FILE_NAME, error))
+    }
+
+    fn report_write_error(&self, file_name: &str, error: io::Error) -> Status {
+        let message = format!("cannot write {file_name}: {error}");
+        self.node.monitor.raise_alarm("disk_error", message.clone());
+        to_retry(message)
     }
 
     /// The record drops a certificate or a successor when it moves past it, so the log must keep that for good.

@@ -27,6 +27,7 @@ mod byzantine_signers;
 mod clocks;
 mod closing;
 mod committee_changes;
+mod confirmed_orders;
 mod corruption;
 mod crashes;
 mod cut_links;

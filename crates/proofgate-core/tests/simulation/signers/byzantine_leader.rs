@@ -49,6 +49,8 @@ impl ByzantineLeader {
         let audience = (0..node_count).sample(rng, audience_size);
         let crash_rate = [0.0, 0.3, 1.0][rng.random_range(0..3)];
         for node in &mut self.world.nodes {
+            // The other rules must hold without it, and it would keep most forks from reaching them.
+            node.delete_order_record();
             if rng.random_bool(crash_rate) {
                 node.crash();
             }

@@ -15,6 +15,7 @@ pub struct Node {
     consortium: Arc<Consortium>,
     /// It survives a crash, like `blobs`, and also the loss of the data directory.
     record: Vec<u8>,
+    order_record: Option<Arc<OrderRecord>>,
     pub blobs: BTreeMap<BlobRef, Participants>,
     /// The sums of a complete accepted set.
     sums: Option<Arc<RunningSums>>,
@@ -25,16 +26,18 @@ pub struct Node {
 
 impl Node {
     pub fn new(id: CoordinatorId, consortium: Arc<Consortium>, mutation: Option<Mutation>) -> Self {
-        Self::start(id, consortium, mutation, Record::default().encode())
+        let records = (Record::default().encode(), Some(Arc::default()));
+        Self::start(id, consortium, mutation, records)
     }
 
     fn start(
         id: CoordinatorId,
         consortium: Arc<Consortium>,
         mutation: Option<Mutation>,
-        record: Vec<u8>,
+        (record, order_record): (Vec<u8>, Option<Arc<OrderRecord>>),
     ) -> Self {
-        let mut signer = create_signer(id, &consortium, Record::decode(&record).unwrap());
+        let mut signer = create_signer(id, &consortium, Record::decode(&record).unwrap())
+            .with_order_record(order_record.clone());
         if let Some(Mutation::IgnoreRule(rule)) = mutation {
             signer.ignore_rule(rule);
         }
@@ -44,6 +47,7 @@ impl Node {
             mutation,
             consortium,
             record,
+            order_record,
             blobs: BTreeMap::new(),
             sums: None,
             audited: None,
@@ -53,14 +57,29 @@ impl Node {
     }
 
     pub fn crash(&mut self) {
-        let record = std::mem::take(&mut self.record);
+        let records = (std::mem::take(&mut self.record), self.order_record.take());
         *self = Self {
             blobs: std::mem::take(&mut self.blobs),
-            ..Self::start(self.id, self.consortium.clone(), self.mutation, record)
+            ..Self::start(self.id, self.consortium.clone(), self.mutation, records)
         };
     }
 
+    /// Does what a coordinator does before it confirms an order. Returns `None` if it would not confirm it.
+    pub fn record_orders(&mut self, state: &ClusterState) -> Option<()> {
+        self.signer.follow_orders(state).ok()?;
+        self.order_record = self.signer.get_order_record().cloned();
+        Some(())
+    }
+
+    /// Leaves the signer without an order record, as after an upgrade from release 0.3 or damage to its file.
+    pub fn delete_order_record(&mut self) {
+        let placeholder = create_signer(self.id, &self.consortium, Record::default());
+        self.signer = std::mem::replace(&mut self.signer, placeholder).with_order_record(None);
+        self.order_record = None;
+    }
+
     fn sync_output<T>(&mut self, unsynced: Unsynced<T>) -> T {
+        self.order_record = self.signer.get_order_record().cloned();
         let store = |record: &Record| {
             if self.mutation != Some(Mutation::SkipSync) {
                 self.record = record.encode();

@@ -18,8 +18,13 @@ pub fn replicate_log(
     member_count: usize,
     signer_count: usize,
 ) {
-    (run.replicas[..member_count].iter_mut())
-        .for_each(|replica| replica.state = cluster.state.clone());
+    for (replica, node) in run.replicas[..member_count]
+        .iter_mut()
+        .zip(&mut run.world.nodes)
+    {
+        replica.state = cluster.state.clone();
+        node.record_orders(&replica.state);
+    }
     run.collect_signatures(cluster, &Vec::from_iter(0..signer_count));
 }
 

@@ -110,6 +110,7 @@ impl Run {
                     .is_ok()
             {
                 (replica.state, is_taken) = (state.clone(), true);
+                self.world.nodes[index].record_orders(state);
             }
         }
         if base.is_none() {

@@ -105,34 +105,3 @@ fn known_issue_round_that_no_log_holds_is_aborted_with_its_announcement() {
         "known issue: an aborted round has no announcement"
     );
 }
-
-/// The leader and members 0 and 1 hold a revocation that member 2 has missed. Members 0 and 1 then lose their disks.
-#[test]
-#[should_panic(expected = "known issue: the eviction drops a confirmed revocation")]
-fn known_issue_eviction_drops_a_confirmed_revocation_after_two_lost_disks() {
-    assert!(
-        !is_revocation_dropped(1),
-        "the eviction drops a revocation that member 1 holds"
-    );
-    assert!(
-        !is_revocation_dropped(2),
-        "known issue: the eviction drops a confirmed revocation"
-    );
-}
-
-/// Returns whether an eviction succeeds without a confirmed revocation once `lost_disk_count` holders have lost it.
-fn is_revocation_dropped(lost_disk_count: usize) -> bool {
-    let (mut run, mut cluster) = start_run();
-    cluster.offer_keys();
-    replicate_log(&mut run, &mut cluster, 3, 3);
-    let bank = BankId(1);
-    cluster.operate(Operation::Revoke(bank.into())).unwrap();
-    replicate_log(&mut run, &mut cluster, 2, 2);
-    for index in 0..lost_disk_count {
-        run.replicas[index].lose_disk(&mut run.world.nodes[index]);
-    }
-    // With a `down_index`, the attempt may return an error. The last replica is no member, so every member answers.
-    let down_index = Some(run.replicas.len() - 1);
-    run.run_attempt(0.0, down_index).is_some()
-        && run.resume_cluster().roster.banks.contains_key(&bank)
-}

@@ -6,6 +6,7 @@ mod history;
 mod known_issues;
 mod membership;
 mod mutations;
+mod orders;
 mod replica;
 
 use std::{
@@ -62,6 +63,8 @@ struct Run {
     sent: Vec<(usize, Request)>,
     /// Whether the known loss is counted as an expected failure, so that every later check still runs.
     expects_known_loss: bool,
+    /// Whether the operator passes `--accept-lost-orders`.
+    accepts_lost_orders: bool,
 }
 
 fn create_run(seed: u64) -> Run {
@@ -70,6 +73,9 @@ fn create_run(seed: u64) -> Run {
     let create_replica = |_| Replica::new(&consortium, cluster.state.clone());
     let mut replicas = Vec::from_iter(world.nodes.iter().map(create_replica));
     replicas.push(Replica::new(&consortium, ClusterState::new(&consortium)));
+    for node in &mut world.nodes {
+        node.record_orders(&cluster.state);
+    }
     (world.nodes).push(Node::new(
         CoordinatorId(REPLACEMENT_ID),
         consortium.into(),
@@ -83,6 +89,7 @@ fn create_run(seed: u64) -> Run {
         headers: BTreeMap::new(),
         sent: Vec::new(),
         expects_known_loss: false,
+        accepts_lost_orders: false,
     }
 }
 
@@ -122,15 +129,16 @@ fn run_seed(seed: u64) -> BTreeSet<String> {
 }
 
 impl Run {
-    /// Returns the longest chain that a majority holds without the adversary.
+    /// Returns the longest chain that a majority holds together with the adversary.
     fn list_confirmed_orders(&self) -> Vec<Arc<Signed<Order>>> {
         let founders = &self.replicas[..self.replicas.len() - 1];
         let chains = founders
             .iter()
             .map(|replica| replica.state.operator_chain.get_orders());
         let majority = self.world.committee.get_majority();
-        let is_confirmed =
-            |prefix: &&[_]| chains.clone().filter(|it| it.starts_with(prefix)).count() >= majority;
+        let is_confirmed = |prefix: &&[_]| {
+            chains.clone().filter(|it| it.starts_with(prefix)).count() + 1 >= majority
+        };
         let prefixes = chains
             .clone()
             .flat_map(|chain| (0..=chain.len()).map(|length| &chain[..length]));
@@ -193,7 +201,8 @@ impl Run {
         };
         let committees = CommitteeChain::new(&consortium);
         let may_fail = fault_rate > 0.0 || down_index.is_some();
-        let mut driver = Driver::new(consortium, &committees, keys, self.evicted);
+        let mut driver = Driver::new(consortium, &committees, keys, self.evicted)
+            .accept_lost_orders(self.accepts_lost_orders);
         let (mut now, mut calls) = (Duration::ZERO, Vec::new());
         for _ in 0..MAX_ATTEMPT_STEPS {
             let step = driver.advance(now);

@@ -1,0 +1,43 @@
+//! What an eviction does with a confirmed order whose holders have lost their disks.
+
+use super::{answers::*, *};
+
+const REVOKED: BankId = BankId(1);
+
+/// The leader and members 0 and 1 hold a revocation that member 2 has missed. The first `lost_disk_count` members then
+/// lose their disks.
+fn lose_revocation(lost_disk_count: usize, has_order_records: bool) -> Run {
+    let (mut run, mut cluster) = start_run();
+    cluster.offer_keys();
+    replicate_log(&mut run, &mut cluster, 3, 3);
+    cluster.operate(Operation::Revoke(REVOKED.into())).unwrap();
+    replicate_log(&mut run, &mut cluster, 2, 0);
+    if !has_order_records {
+        (run.world.nodes.iter_mut()).for_each(Node::delete_order_record);
+    }
+    for index in 0..lost_disk_count {
+        run.replicas[index].lose_disk(&mut run.world.nodes[index]);
+    }
+    run
+}
+
+#[test]
+fn eviction_keeps_a_confirmed_revocation_after_lost_disks() {
+    for (lost_disk_count, has_order_records) in [(1, false), (1, true), (2, true), (3, true)] {
+        let mut run = lose_revocation(lost_disk_count, has_order_records);
+        let state = evict_leader(&mut run);
+        assert!(!state.roster.banks.contains_key(&REVOKED));
+        assert_eq!(state.round_limit, None);
+    }
+}
+
+#[test]
+fn eviction_that_may_lack_an_order_fails_or_pauses_the_cluster() {
+    let mut run = lose_revocation(2, false);
+    // With a `down_index`, the attempt may return an error. The last replica is no member, so every member answers.
+    let down_index = Some(run.replicas.len() - 1);
+    assert_eq!(run.run_attempt(0.0, down_index), None);
+    assert!(run.replicas.iter().all(|replica| !replica.is_suspended));
+    run.accepts_lost_orders = true;
+    assert_eq!(evict_leader(&mut run).round_limit, Some(0));
+}

@@ -1,0 +1,76 @@
+//! The file of the signer's [`OrderRecord`], in the identity directory.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use proofgate_core::{Digest, encoding, signer::OrderRecord};
+
+use crate::{
+    files::{sync_parent, write_durably},
+    raft::verify_checksum,
+};
+
+pub(super) const ORDER_FILE_NAME: &str = "order-record";
+const FORMAT_VERSION: u8 = 1;
+
+pub(super) struct OrderFile {
+    path: PathBuf,
+    /// The durable record. It is replaced only after a write has ended.
+    stored: Mutex<Option<Arc<OrderRecord>>>,
+}
+
+impl OrderFile {
+    /// Reads the file. A key that has never had a signer has confirmed no order, and gets an empty record. A damaged
+    /// file counts as none: the log fills it again, and until then an eviction does not rely on this coordinator.
+    pub fn open(identity_directory: &Path, is_new_key: bool) -> anyhow::Result<Self> {
+        let path = identity_directory.join(ORDER_FILE_NAME);
+        let load = || {
+            if is_new_key && !path.try_exists()? {
+                write_record(&path, &OrderRecord::default())?;
+            }
+            if !path.try_exists()? {
+                return anyhow::Ok(None);
+            }
+            // The last rename may be only in the page cache.
+            sync_parent(&path)?;
+            let bytes = fs::read(&path)?;
+            let Ok(payload) = verify_checksum(&bytes) else {
+                tracing::warn!(path = %path.display(), "the file is damaged, and is written again from the log");
+                return Ok(None);
+            };
+            Ok(Some(encoding::decode_versioned(FORMAT_VERSION, payload)?))
+        };
+        let stored = load().with_context(|| format!("cannot open {}", path.display()))?;
+        Ok(Self {
+            path,
+            stored: Mutex::new(stored),
+        })
+    }
+
+    pub fn get_stored(&self) -> Option<Arc<OrderRecord>> {
+        self.stored.lock().clone()
+    }
+
+    pub fn is_stored(&self, record: &Arc<OrderRecord>) -> bool {
+        (self.stored.lock().as_ref()).is_some_and(|stored| Arc::ptr_eq(stored, record))
+    }
+
+    /// Replaces the file by `record`. The caller runs one write at a time.
+    pub fn store_record(&self, record: Arc<OrderRecord>) -> io::Result<()> {
+        if !self.is_stored(&record) {
+            write_record(&self.path, &record)?;
+            *self.stored.lock() = Some(record);
+        }
+        Ok(())
+    }
+}
+
+fn write_record(path: &Path, record: &OrderRecord) -> io::Result<()> {
+    let payload = encoding::encode_versioned(FORMAT_VERSION, record);
+    write_durably(path, &[&Digest::compute(&payload).0, &payload])
+}

@@ -1,0 +1,74 @@
+//! An eviction keeps a confirmed order whose holders have lost their data directories.
+
+use proofgate_client::EvictionOptions;
+use proofgate_core::{BankId, CoordinatorId, Principal, state::Operation};
+
+use crate::{
+    eviction::evict,
+    support::{Cluster, Setup},
+};
+
+const REVOKED: BankId = BankId(1);
+
+define_tests! {
+    eviction_from_3_keeps_a_revocation_after_a_lost_disk: evict_after_lost_disks(3);
+    eviction_from_4_keeps_a_revocation_after_two_lost_disks: evict_after_lost_disks(4);
+}
+
+/// Revokes a bank while one coordinator is down, and stops the others. Returns the leader, the one that was down,
+/// and the remaining ones, whose data directories are empty.
+async fn lose_revocation(cluster: &Cluster) -> Vec<Principal> {
+    cluster.run_round().await;
+    cluster.open_round().await;
+    let coordinators = cluster.list_leader_first().await;
+    cluster.wait_until_caught_up(coordinators[1]).await;
+    cluster.kill_nodes(&coordinators[1..2]);
+    cluster.operate(Operation::Revoke(REVOKED.into())).await;
+    cluster.kill_nodes(&coordinators);
+    (coordinators[2..].iter()).for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
+    coordinators
+}
+
+async fn evict_after_lost_disks(coordinator_count: u32) {
+    let cluster = Cluster::start(Setup::new(coordinator_count, 0)).await;
+    let coordinators = lose_revocation(&cluster).await;
+    cluster.start_nodes(&coordinators[1..]);
+    evict(&cluster, coordinators[0]).await;
+    let administration = cluster.operator.get_administration().await.unwrap();
+    assert!(!administration.roster.banks.contains_key(&REVOKED));
+    cluster.open_round().await;
+}
+
+/// Release 0.3 has no order record. One coordinator lacks the file here, and the other has a damaged one.
+#[tokio::test]
+async fn eviction_without_order_records_fails_or_pauses_the_cluster() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let coordinators = lose_revocation(&cluster).await;
+    let [missing, damaged] = [coordinators[2], coordinators[3]].map(|node| {
+        let directory = cluster.nodes.get_directory().get_node(node);
+        directory.get_identity_path().join("order-record")
+    });
+    std::fs::remove_file(missing).unwrap();
+    std::fs::write(damaged, [0; 100]).unwrap();
+    cluster.start_nodes(&coordinators[1..]);
+    let (operator, evicted) = (&cluster.operator, CoordinatorId(coordinators[0].id));
+    let error = operator.evict_coordinator(evicted).await.unwrap_err();
+    assert!(
+        error.to_string().contains("--accept-lost-orders"),
+        "{error}"
+    );
+
+    let options = EvictionOptions {
+        accepts_lost_orders: true,
+        ..EvictionOptions::default()
+    };
+    operator.run_eviction(evicted, options).await.unwrap();
+    let operations = operator.get_administration().await.unwrap().operations;
+    let pause = &operations[operations.len() - 2];
+    assert_eq!(pause.description, Operation::Pause.to_string());
+    cluster.operate(Operation::Revoke(REVOKED.into())).await;
+    cluster
+        .operate(Operation::Resume { round_limit: None })
+        .await;
+    cluster.open_round().await;
+}
