@@ -135,9 +135,11 @@ impl Run {
         let chains = founders
             .iter()
             .map(|replica| replica.state.operator_chain.get_orders());
-        let majority = self.world.committee.get_majority();
+        // A leaver's confirmation does not reach its replacement, so the adversary's own then does not count.
+        let has_changed = self.world.oracle.events.contains("committee changed");
+        let holder_count = self.world.committee.get_majority() - usize::from(!has_changed);
         let is_confirmed = |prefix: &&[_]| {
-            chains.clone().filter(|it| it.starts_with(prefix)).count() + 1 >= majority
+            chains.clone().filter(|it| it.starts_with(prefix)).count() >= holder_count
         };
         let prefixes = chains
             .clone()
