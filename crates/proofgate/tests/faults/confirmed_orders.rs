@@ -8,7 +8,7 @@ use crate::{
     support::{Cluster, Setup},
 };
 
-const REVOKED: BankId = BankId(1);
+const REVOKED: BankId = BankId(10);
 
 define_tests! {
     eviction_from_3_keeps_a_revocation_after_a_lost_disk: evict_after_lost_disks(3);
@@ -67,8 +67,5 @@ async fn eviction_without_order_records_fails_or_pauses_the_cluster() {
     let pause = &operations[operations.len() - 2];
     assert_eq!(pause.description, Operation::Pause.to_string());
     cluster.operate(Operation::Revoke(REVOKED.into())).await;
-    cluster
-        .operate(Operation::Resume { round_limit: None })
-        .await;
     cluster.open_round().await;
 }
