@@ -1,6 +1,7 @@
 //! The key and certificates of one principal, and their TLS configuration.
 
 use std::{
+    ops::{Bound, RangeBounds},
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
     time::{Duration, Instant, SystemTime},
@@ -80,8 +81,8 @@ pub(crate) struct Credentials {
     verifier: Option<Verifier>,
     peer: Peer,
     expiry: Expiry,
-    /// When the first of the trusted authorities expires.
-    next_authority_expiry: Option<SystemTime>,
+    /// The times at which exactly the trusted authorities have not expired.
+    trust_period: TrustPeriod,
 }
 
 impl Identity {
@@ -195,7 +196,7 @@ impl Identity {
     pub(crate) fn refresh_credentials(&self) -> Credentials {
         for result in [
             self.reload_certificates(),
-            self.remove_expired_authorities(),
+            self.remove_expired_authorities(SystemTime::now()),
         ] {
             if let Err(error) = result {
                 let directory = self.0.directory.display();
@@ -244,11 +245,11 @@ impl Identity {
         Ok(())
     }
 
-    fn remove_expired_authorities(&self) -> Result<(), PkiError> {
+    /// Trusts an authority again if the clock has been set back to before its expiry.
+    fn remove_expired_authorities(&self, now: SystemTime) -> Result<(), PkiError> {
         let (credentials, files) = &mut *self.0.current.lock();
-        let next_expiry = credentials.next_authority_expiry;
-        if next_expiry.is_some_and(|expiry| expiry < SystemTime::now()) {
-            *credentials = files.build_credentials(self.get_signing_key())?;
+        if !credentials.trust_period.contains(&now) {
+            *credentials = files.build_credentials(self.get_signing_key(), now)?;
         }
         Ok(())
     }
@@ -283,8 +284,9 @@ impl CertificateFiles {
         &self,
         signing_key: &SigningKey,
     ) -> Result<Credentials, PkiError> {
-        let credentials = self.build_credentials(signing_key)?;
-        let (now, expiry) = (SystemTime::now(), credentials.expiry);
+        let now = SystemTime::now();
+        let credentials = self.build_credentials(signing_key, now)?;
+        let expiry = credentials.expiry;
         let Some(verifier) = (credentials.verifier.as_ref()).filter(|_| now <= expiry.authority)
         else {
             return Err(PkiError::ExpiredAuthority(expiry.authority));
@@ -298,13 +300,17 @@ impl CertificateFiles {
     }
 
     /// There is no verifier if every authority has expired. The credentials then accept no peer.
-    fn build_credentials(&self, signing_key: &SigningKey) -> Result<Credentials, PkiError> {
+    fn build_credentials(
+        &self,
+        signing_key: &SigningKey,
+        now: SystemTime,
+    ) -> Result<Credentials, PkiError> {
         let chain = decode_certificates(&self.certificate)?;
         let (peer, expiry) = parse_certificate(&chain[0])?;
         if peer.public_key.0 != signing_key.verifying_key().to_bytes() {
             return Err(PkiError::KeyMismatch(KEY_FILE));
         }
-        let trust = TrustRoots::parse(&self.ca_certificates, &chain[chain.len() - 1])
+        let trust = TrustRoots::parse(&self.ca_certificates, &chain[chain.len() - 1], now)
             .map_err(|error| error.name_file(Path::new(CA_CERTIFICATE_FILE)))?;
         let roots = Arc::new(trust.roots);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone());
@@ -343,28 +349,32 @@ impl CertificateFiles {
                 certificate: expiry,
                 authority: trust.issuer_expiry,
             },
-            next_authority_expiry: trust.next_expiry,
+            trust_period: trust.period,
         })
     }
 }
 
 type Verifier = Arc<dyn rustls::server::danger::ClientCertVerifier>;
+type TrustPeriod = (Bound<SystemTime>, Bound<SystemTime>);
 
 /// The contents of `ca.crt`. TLS libraries do not check the validity of a root themselves.
 struct TrustRoots {
     /// The authorities that have not expired.
     roots: RootCertStore,
-    /// The earliest expiry among `roots`.
-    next_expiry: Option<SystemTime>,
+    /// From the latest expiry outside `roots` to the earliest one among them.
+    period: TrustPeriod,
     /// The latest expiry among the issuers of the certificate, or among all if it has none.
     issuer_expiry: SystemTime,
 }
 
 impl TrustRoots {
-    fn parse(ca_certificates: &str, certificate: &CertificateDer) -> Result<Self, PkiError> {
+    fn parse(
+        ca_certificates: &str,
+        certificate: &CertificateDer,
+        now: SystemTime,
+    ) -> Result<Self, PkiError> {
         let certificate = parse_x509(certificate)?;
         let (mut roots, mut expiries) = (RootCertStore::empty(), Vec::new());
-        let now = SystemTime::now();
         for der in decode_certificates(ca_certificates)? {
             let authority = parse_x509(&der)?;
             let expiry = get_expiry(&authority);
@@ -375,10 +385,37 @@ impl TrustRoots {
             }
         }
         let times = expiries.iter().map(|&(_, expiry)| expiry);
+        let start = times.clone().filter(|&expiry| expiry < now).max();
+        let end = times.filter(|&expiry| now <= expiry).min();
         Ok(Self {
             roots,
-            next_expiry: times.filter(|&expiry| now <= expiry).min(),
+            period: (
+                start.map_or(Bound::Unbounded, Bound::Excluded),
+                end.map_or(Bound::Unbounded, Bound::Included),
+            ),
             issuer_expiry: expiries.iter().max().expect("the file has a certificate").1,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofgate_core::BankId;
+
+    use super::*;
+    use crate::pki::{Authority, issue_identity};
+
+    #[test]
+    fn an_authority_is_trusted_again_once_the_clock_is_corrected() {
+        let root = tempfile::tempdir().unwrap();
+        let authority = Authority::create(&root.path().join("authority")).unwrap();
+        let directory = root.path().join("identity");
+        issue_identity(&authority, &directory, BankId(1).into()).unwrap();
+        let identity = Identity::load(&directory).unwrap();
+        let after_expiry = authority.get_expiry() + Duration::from_secs(1);
+        for (now, expected) in [(after_expiry, false), (SystemTime::now(), true)] {
+            identity.remove_expired_authorities(now).unwrap();
+            assert_eq!(identity.0.current.lock().0.verifier.is_some(), expected);
+        }
     }
 }
