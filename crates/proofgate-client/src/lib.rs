@@ -36,6 +36,7 @@ mod failover;
 mod fingerprint;
 mod observation;
 mod operator;
+mod output_file;
 mod reads;
 mod receipt_file;
 mod refusal;
@@ -58,6 +59,7 @@ pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeou
 pub use error::Error;
 pub use observation::{Answer, Observation, Observer};
 pub use operator::{EvictionOptions, Operator, ReplacementProgress, RetainedData};
+pub use output_file::write_output_file;
 pub use reads::CertifiedRound;
 pub use receipt_file::{ReceiptFile, read_receipt};
 pub use refusal::{RefusalError, SignedRefusal, read_refusal};

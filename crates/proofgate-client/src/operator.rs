@@ -122,6 +122,19 @@ impl Operator {
         }
     }
 
+    /// Runs those of the cluster's checks of `settings` that need no model.
+    pub fn check_settings(&self, settings: &RoundSettings) -> Result<(), Error> {
+        let majority = self.0.get_committees().get_latest().get_majority();
+        let charter = self.0.0.consortium.get_charter();
+        let check_values = || -> Result<(), proofgate_core::state::OperationError> {
+            settings.check_participant_floor(charter.map_or(0, |it| it.participant_floor))?;
+            settings.validate()?;
+            settings.training.resolve(1)?;
+            Ok(settings.check_verdict_quorum(majority)?)
+        };
+        check_values().map_err(|error| Error::OperationRefused(error.to_string()))
+    }
+
     /// Sets the initial model and optimizer state. From round 1 on, use [`Self::replace_model`].
     pub async fn load_model(
         &self,

@@ -18,6 +18,14 @@ const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(3_600);
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum RangeError {
+    #[error(
+        "min_participants is {found}; participant_floor in consortium.toml requires at least {floor}"
+    )]
+    BelowFloor { found: u32, floor: u32 },
+    #[error(
+        "verdict_quorum is {0}; expected at most {1}, the committee's majority, so that verdicts need no site that may be down"
+    )]
+    VerdictQuorum(u32, usize),
     #[error("{name} is {value:?}; expected 100ms to 7 days")]
     Duration { name: &'static str, value: Duration },
     #[error(
@@ -190,6 +198,20 @@ impl RoundSettings {
     /// Returns the number of sites that must agree on a verdict.
     pub fn get_verdict_site_count(&self) -> usize {
         MIN_VERDICT_SITES.max(self.verdict_quorum as usize)
+    }
+
+    /// Checks that `min_participants` is at least `floor`.
+    pub fn check_participant_floor(&self, floor: u32) -> Result<(), RangeError> {
+        let found = self.min_participants.filter(|&found| found < floor);
+        found.map_or(Ok(()), |found| Err(RangeError::BelowFloor { found, floor }))
+    }
+
+    /// Checks that `majority` sites suffice for a verdict.
+    pub fn check_verdict_quorum(&self, majority: usize) -> Result<(), RangeError> {
+        match self.get_verdict_site_count() <= majority {
+            true => Ok(()),
+            false => Err(RangeError::VerdictQuorum(self.verdict_quorum, majority)),
+        }
     }
 
     /// Checks the ranges of all settings but `training`, which depends on the model.

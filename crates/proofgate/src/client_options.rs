@@ -4,6 +4,10 @@ use std::{path::PathBuf, time::Duration};
 
 use clap::Args;
 use proofgate_client::{ClientConfig, Session};
+use proofgate_core::Role;
+use proofgate_transport::pki::CERTIFICATE_FILE;
+
+use crate::identity::read_subject;
 
 /// The request timeout without a configuration file. It is short because a person is waiting.
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -25,6 +29,16 @@ impl ClientOptions {
         Self {
             config: ClientConfig::find_bank_file(self.config.as_deref()).map(Into::into),
             timeout: self.timeout,
+        }
+    }
+
+    /// Returns the options for a command that banks and operators run. `bank.toml` is the default file
+    /// unless the default identity is an operator's.
+    pub fn apply_shared_default(self) -> Self {
+        let path = (ClientConfig::default().identity_directory).join(CERTIFICATE_FILE);
+        match read_subject(&path, None) {
+            Ok(subject) if subject.principal.role == Role::Operator => self,
+            _ => self.apply_bank_default(),
         }
     }
 

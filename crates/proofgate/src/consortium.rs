@@ -53,7 +53,7 @@ impl ConsortiumCommand {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
             Self::Create(options) => options.create_consortium(),
-            Self::Update(client) => update_consortium(&client).await,
+            Self::Update(client) => update_consortium(&client.apply_shared_default()).await,
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::{fmt::Display, io::Write};
 
 use anyhow::Context;
+use proofgate_core::text::escape_text;
 
 /// Prints `text` and a line feed.
 pub fn print_line(text: impl Display) -> anyhow::Result<()> {
@@ -22,5 +23,20 @@ pub fn format_error(error: &anyhow::Error) -> String {
             text = format!("{text}: {cause}");
         }
     }
-    text.trim_end().to_owned()
+    // A library may quote the contents of a file.
+    Vec::from_iter(text.trim_end().lines().map(escape_text)).join("\n")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_keeps_its_lines_and_has_no_control_sequence() {
+        let error = anyhow::anyhow!("tensor `w\u{1b}[2J`\nsecond line").context("file");
+        assert_eq!(
+            format_error(&error),
+            "file: tensor `w\\u{1b}[2J`\nsecond line"
+        );
+    }
 }

@@ -18,6 +18,16 @@ struct Row {
     cells: BTreeMap<usize, String>,
 }
 
+impl Row {
+    fn get_cell(&self, column: usize) -> &str {
+        self.cells.get(&column).map_or("", String::as_str)
+    }
+
+    fn has_number(&self, column: usize) -> bool {
+        self.get_cell(column).parse::<f64>().is_ok()
+    }
+}
+
 /// Where a table has its data.
 struct TableLayout {
     first_row: usize,
@@ -168,21 +178,29 @@ fn select_bank_column(
 /// Returns false if the cell after the size is a number in each row, as in a column of numbers, and
 /// one of them cannot be the rest of a size.
 fn is_split_possible(data: &[Row], size_column: usize) -> bool {
-    let is_number = |row: &Row| {
-        let cell = row.cells.get(&(size_column + 1));
-        cell.is_some_and(|cell| cell.parse::<f64>().is_ok())
-    };
+    let is_number = |row: &Row| row.has_number(size_column + 1);
     !data.iter().all(is_number) || data.iter().all(|row| looks_split(row, size_column))
 }
 
 /// Returns whether the size and the cell after it have the form of one number, such as 60,000.
 fn looks_split(row: &Row, size_column: usize) -> bool {
-    let has_digits = |column, counts: std::ops::RangeInclusive<usize>| {
-        (row.cells.get(&column)).is_some_and(|cell: &String| {
-            counts.contains(&cell.len()) && cell.bytes().all(|byte| byte.is_ascii_digit())
-        })
+    let has_digits = |text: &str, counts: std::ops::RangeInclusive<usize>| {
+        counts.contains(&text.len()) && text.bytes().all(|byte| byte.is_ascii_digit())
     };
-    has_digits(size_column, 1..=3) && has_digits(size_column + 1, 3..=3)
+    let next_cell = row.get_cell(size_column + 1);
+    let (group, decimals) = next_cell.split_once('.').unwrap_or((next_cell, ""));
+    has_digits(row.get_cell(size_column), 1..=3)
+        && has_digits(group, 3..=3)
+        && decimals.bytes().all(|byte| byte == b'0')
+}
+
+/// Returns whether `row` has its numbers one column later than `other`, up to the size, as after a name
+/// with an unquoted comma.
+fn looks_shifted(row: &Row, other: &Row, size_column: usize) -> bool {
+    let has_text = |column| row.cells.contains_key(&column) && !row.has_number(column);
+    row.has_number(size_column + 1)
+        && (1..size_column)
+            .any(|column| has_text(column - 1) && has_text(column) && other.has_number(column))
 }
 
 fn read_rows(
@@ -191,9 +209,12 @@ fn read_rows(
     separator: Option<char>,
 ) -> anyhow::Result<BTreeMap<BankId, u64>> {
     let mut sizes = BTreeMap::new();
+    let unshifted_row = (rows.iter()).find(|row| !row.has_number(layout.size_column + 1));
     for row @ Row { line, cells } in rows {
-        let get_cell = |column| cells.get(&column).map_or("", String::as_str);
-        let (bank, size) = (get_cell(layout.bank_column), get_cell(layout.size_column));
+        let (bank, size) = (
+            row.get_cell(layout.bank_column),
+            row.get_cell(layout.size_column),
+        );
         let bank = parse_bank(bank, separator).with_context(|| {
             format!("line {line}: the bank is {bank:?}; expected an id, such as 17 or bank-17")
         })?;
@@ -201,7 +222,16 @@ fn read_rows(
         if let Some((_, cell)) = cells.range(layout.last_column + 1..).next() {
             bail!("line {line}: the cell {cell:?} is beyond the last column");
         }
-        let next_cell = get_cell(layout.size_column + 1);
+        let next_cell = row.get_cell(layout.size_column + 1);
+        ensure!(
+            separator != Some(',')
+                || !unshifted_row.is_some_and(|other| looks_shifted(
+                    row,
+                    other,
+                    layout.size_column
+                )),
+            "line {line}: the size of bank {bank} is either {size} or {next_cell}; put each cell that has a comma in double quotes, or remove the column after `size`"
+        );
         ensure!(
             !(looks_split(row, layout.size_column)
                 && (layout.can_split_size
@@ -312,6 +342,11 @@ mod tests {
             ("1,\"4,5,6\"", r#"is "4,5,6""#),
             ("1,5\n2,60,000", r#"line 2: the cell "000" is beyond"#),
             ("bank,size,comment\n1,60,000", "either 60 or 60,000"),
+            ("bank,size,comment\n1,60,000.00", "either 60 or 60,000.00"),
+            (
+                "bank,name,branches,size,comment\n1,First, Inc.,12,60000\n2,Second,3,5000",
+                "line 2: the size of bank 1 is either 12 or 60000",
+            ),
             (
                 "bank,size,comment\n1,300,\n2,4,500",
                 "line 3: the size of bank 2 is either",

@@ -46,7 +46,8 @@ fn parse_bank(text: &str) -> Result<BankId, std::num::ParseIntError> {
 }
 
 impl StatusOptions {
-    pub async fn run(self) -> anyhow::Result<()> {
+    pub async fn run(mut self) -> anyhow::Result<()> {
+        self.client = self.client.apply_shared_default();
         let session = self.client.open_session()?;
         let is_bank = session.get_identity().get_principal().role == Role::Bank;
         if is_bank && self.round.is_none() && self.bank.is_none() {

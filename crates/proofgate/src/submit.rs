@@ -130,10 +130,10 @@ impl SubmitOptions {
         let number = accepted.receipt.get_round();
         let submission = accepted.receipt.acceptance.submission;
         let stored_path = bank.get_receipt_path(number);
-        if let Some(path) = &self.receipt {
-            write_file(path, read_bytes(&stored_path)?)?;
-        }
-        let receipt_path = self.receipt.as_ref().unwrap_or(&stored_path).display();
+        let copy_result =
+            (self.receipt.iter()).try_for_each(|path| write_file(path, read_bytes(&stored_path)?));
+        let copy_path = self.receipt.as_ref().filter(|_| copy_result.is_ok());
+        let receipt_path = copy_path.unwrap_or(&stored_path).display();
         if self.json {
             print_json(&json!({
                 "outcome": "accepted",
@@ -170,7 +170,9 @@ impl SubmitOptions {
                 ))?;
             }
         }
-        Ok(())
+        copy_result.with_context(|| {
+            format!("the update is accepted, but its receipt is only at {receipt_path}")
+        })
     }
 
     /// With `--wait`, fails if the round is aborted. `round` is `None` if an earlier call has submitted.

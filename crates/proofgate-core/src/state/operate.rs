@@ -37,10 +37,7 @@ impl ClusterState {
                 self.model = Some((state, dimension));
             }
             Operation::Configure(settings) => {
-                let floor = self.get_participant_floor(u64::MAX);
-                if let Some(found) = settings.min_participants.filter(|&found| found < floor) {
-                    return Err(OperationError::BelowFloor { found, floor });
-                }
+                settings.check_participant_floor(self.get_participant_floor(u64::MAX))?;
                 self.check_feasible(&settings, self.model, &self.roster)?;
                 self.settings = settings;
             }

@@ -23,10 +23,6 @@ pub enum OperationError {
     InvalidTraining(#[from] SettingsError),
     #[error(transparent)]
     InvalidParameters(#[from] ParameterError),
-    #[error(
-        "min_participants is {found}; participant_floor in consortium.toml requires at least {floor}"
-    )]
-    BelowFloor { found: u32, floor: u32 },
     #[error("bank {0} is not enrolled")]
     NotEnrolled(BankId),
     #[error("the size of bank {0} is 0; expected a positive size")]

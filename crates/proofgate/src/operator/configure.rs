@@ -23,7 +23,7 @@ pub struct ConfigureOptions {
     /// Return a key or a whole table to its default before the file is applied, such as training.max_l2_bound; repeatable
     #[arg(long = "unset", value_name = "KEY")]
     unset_keys: Vec<String>,
-    /// Only print what would change
+    /// Only check the values and print what would change. The limits of the model are checked without this option
     #[arg(long)]
     dry_run: bool,
 }
@@ -44,7 +44,8 @@ impl ConfigureOptions {
                 .map_err(|error| Error::OperationRefused(format!("{error:#}")))
         };
         let result = match self.dry_run {
-            true => operator.preview_settings(merge).await,
+            true => (operator.preview_settings(merge).await)
+                .and_then(|[old, new]| operator.check_settings(&new).map(|()| [old, new])),
             false => operator.change_settings(merge).await,
         };
         let [old, new] = match result {

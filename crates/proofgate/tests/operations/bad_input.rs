@@ -205,9 +205,18 @@ async fn invalid_models_and_settings_are_refused() {
         ),
         ("", "invalid.toml has no setting"),
         ("[training]\nl2_bound = nan", "l2_bound"),
+        ("training.bits = 32", "bits"),
+        (
+            "verdict_quorum = 3",
+            "verdict_quorum is 3; expected at most 2",
+        ),
     ] {
         shell.write_file("invalid.toml", settings);
         shell.expect_error("proofgate operator configure invalid.toml", expected);
+        shell.expect_error(
+            "proofgate operator configure invalid.toml --dry-run",
+            expected,
+        );
     }
     assert_eq!(
         toml::from_str::<RoundSettings>(&cluster.run_operator("settings")).unwrap(),

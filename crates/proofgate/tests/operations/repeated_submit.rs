@@ -124,6 +124,45 @@ async fn the_commands_of_a_bank_read_its_configuration_file_by_default() {
     publish_round(&cluster, &shell).await;
     shell.run_script(
         "proofgate receipt verify other-state/*/receipts/round-1.json
-        proofgate audit fetch --output round.audit",
+        proofgate audit fetch --output round.audit
+        proofgate status
+        proofgate consortium update",
     );
+
+    // An operator's default identity takes precedence in the commands that both roles run.
+    let shell = Shell::new(&cluster.operator_shell.directory);
+    shell.run_script("cp ../consortium.toml .");
+    shell.write_file("bank.toml", "identity_directory = '../banks/1/identity'");
+    shell.run_script("proofgate status --round 1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_acceptance_is_reported_although_the_receipt_cannot_be_copied() {
+    let cluster = start_cluster(12).await;
+    let shell = cluster.get_bank_shell(1);
+    cluster.open_round().await;
+    shell.run_script(&format!("mkdir receipt.json; {GET_MODEL}"));
+    train_model(&shell.directory, 1.0);
+    let output = shell.expect_exit(SUBMIT, 1, "the update is accepted");
+    let output: Value = serde_json::from_str(&output).unwrap();
+    assert_eq!(output["outcome"], "accepted");
+    shell.run_script(&format!(
+        "proofgate receipt verify {}",
+        output["receipt_path"]
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_output_file_keeps_its_symbolic_links_and_its_mode() {
+    let cluster = start_cluster(12).await;
+    let shell = cluster.get_bank_shell(1);
+    cluster.open_round().await;
+    shell.run_script(GET_MODEL);
+    shell.run_script("echo old >served; chmod 600 served; ln -s served current");
+    shell.run_script("proofgate model get --output current; cmp served model.safetensors");
+    assert_eq!(shell.run_script("stat -c %a served").trim(), "600");
+    shell.run_script("ln -s /proc/self/fd/1 stdout; ln -s missing dangling");
+    shell.run_script("proofgate model get --output stdout >copy; cmp copy model.safetensors");
+    shell.expect_error("proofgate model get --output stdout", "not a regular file");
+    shell.expect_error("proofgate model get --output dangling", "No such file");
 }

@@ -1,0 +1,39 @@
+//! Writes a file at a path that the user has chosen.
+
+use std::{
+    fs,
+    io::{self, Write},
+    os::unix::fs::{MetadataExt, PermissionsExt, fchown},
+    path::Path,
+};
+
+/// Replaces the file at `path` atomically, so that a reader or a crash never sees a partial file.
+/// It follows symbolic links, and keeps the mode of an existing file.
+pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    let previous = fs::metadata(path).ok();
+    // A rename would replace a device or a pipe with a regular file.
+    if previous.as_ref().is_some_and(|it| !it.is_file()) {
+        return Err(io::Error::other("it is not a regular file"));
+    }
+    let path = match path.is_symlink() {
+        true => fs::canonicalize(path)?,
+        false => std::path::absolute(path)?,
+    };
+    let directory = path.parent().expect("the root is not a regular file");
+    fs::create_dir_all(directory)?;
+    let mut file = tempfile::Builder::new()
+        .permissions(fs::Permissions::from_mode(
+            previous.as_ref().map_or(0o666, MetadataExt::mode),
+        ))
+        .tempfile_in(directory)?;
+    if let Some(previous) = previous {
+        // Only root may change the owner, and some file systems have neither owners nor modes.
+        _ = fchown(&file, None, Some(previous.gid()));
+        _ = fchown(&file, Some(previous.uid()), None);
+        _ = file.as_file().set_permissions(previous.permissions());
+    }
+    file.write_all(contents)?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    Ok(())
+}
