@@ -1,8 +1,12 @@
 """Decides which counters and running statistics stay with a bank from one round to the next."""
 
 import hashlib
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
 
 from proofgate import _native
 
@@ -99,6 +103,10 @@ class TreeHistory:
     """The digests of the statistics that loads since `first_version` have kept or assigned."""
     stale_statistics: set[bytes] = field(default_factory=set)
     """The same for the models that have been replaced."""
+    untrained_values: set[tuple[str, bytes]] = field(default_factory=set)
+    """The name and the digest of each excluded statistic, before and after a load assigned it."""
+    replacement_hash: str | None = None
+    """The latest model that has brought other values for an excluded statistic."""
 
     def select_kept_names(
         self, model: _native.Model, origin: Origin | None, keep_statistics: bool, statistics: bytes
@@ -122,6 +130,27 @@ class TreeHistory:
         if keep_statistics and (is_first_round or statistics in self.stale_statistics):
             return set()
         return _list_kept_names(self.digests, model, keep_statistics)
+
+    def list_untrained_names(
+        self, model: _native.Model, excluded_statistics: Mapping[str, NDArray[Any]]
+    ) -> set[str]:
+        """Return those of a dict's `excluded_statistics` that are no result of its own training.
+
+        Such a dict is new, or has the values of an earlier model, or was trained under one.
+        """
+        for name in excluded_statistics.keys() & self.digests.keys():
+            if self.digests[name] != _digest_tensor(model, name):
+                self.replacement_hash = model.compute_hash()
+        return {
+            name
+            for name, array in excluded_statistics.items()
+            if self.replacement_hash == model.compute_hash()
+            or np.isin(array, (0, 1)).all()
+            or (name, _digest_array(array)) in self.untrained_values
+        }
+
+    def record_untrained_values(self, arrays: Mapping[str, NDArray[Any]]) -> None:
+        self.untrained_values |= {(name, _digest_array(array)) for name, array in arrays.items()}
 
     def record_load(
         self, model: _native.Model, names: Iterable[str], statistics: bytes | None
@@ -147,6 +176,10 @@ def _list_kept_names(
 def _digest_own_tensors(model: _native.Model, names: Iterable[str]) -> dict[str, bytes]:
     own_names = (name for name in names if model.get_role(name) in ("local", "statistic"))
     return {name: _digest_tensor(model, name) for name in own_names}
+
+
+def _digest_array(array: NDArray[Any]) -> bytes:
+    return hashlib.sha256(array.tobytes()).digest()
 
 
 def _digest_tensor(model: _native.Model, name: str) -> bytes:

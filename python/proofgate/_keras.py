@@ -9,7 +9,7 @@ from typing import Any, Literal
 _STATISTIC_PATTERN = re.compile(r"((moving|running)_.*|(.*_)?(mean|var|variance))(:0)?")
 _ASSIGNMENTS = {"assign", "assign_add", "assign_sub", "_assign_moving_average"}
 
-VariableKind = Literal["parameter", "frozen", "statistic", "state"]
+VariableKind = Literal["parameter", "frozen", "statistic", "state", "constant"]
 
 
 def is_keras_model(value: object) -> bool:
@@ -28,8 +28,8 @@ def classify_variables(model: Any) -> list[VariableKind]:
         for variable in own.get("_non_trainable_variables", own.get("_non_trainable_weights", ())):
             if _STATISTIC_PATTERN.fullmatch(variable.name.rpartition("/")[2]):
                 kinds[id(variable)] = "statistic"
-            elif layer.trainable and _assigns_variables(type(layer)):
-                kinds[id(variable)] = "state"
+            elif layer.trainable:
+                kinds[id(variable)] = "state" if _assigns_variables(type(layer)) else "constant"
     kinds |= {id(variable): "parameter" for variable in model.trainable_weights}
     return [kinds.get(id(variable), "frozen") for variable in model.weights]
 

@@ -30,6 +30,9 @@ def find_variances(arrays: Sequence[NDArray[Any]], is_excluded: Callable[[int], 
         if _is_counter(arrays, index + 1) or _has_values(run[-4:], _INITIAL_BATCH_NORMALIZATION):
             indices.append(index)
             continue
+        # A variance is still 1 only if no batch has changed its mean either.
+        if _has_values([array], [1]) and np.ptp(run[-2]) > 0:
+            continue
         has_offset = following is not None and following.shape == array.shape
         # JAX sorts the leaves of a tree, which puts "batch_stats" before all parameters.
         follows_matrix = any(earlier.ndim > 1 for earlier in arrays[:index])

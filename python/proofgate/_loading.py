@@ -2,24 +2,29 @@
 
 import hashlib
 import itertools
+import logging
+import sys
 import weakref
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from proofgate._checkpoints import Conversion, find_conversion
 from proofgate._kept import LoadHistory, Origin, TreeHistory
 from proofgate._keras import is_keras_model
 from proofgate._matching import Matcher
-from proofgate._names import matches_pattern
+from proofgate._names import format_names, matches_pattern
 from proofgate._ranks import start_agreement
 from proofgate._sources import Source, identify_memory, is_torch_module, read_source
 from proofgate._storage import check_ranks_agree, is_sharded
 from proofgate._targets import assign_arrays
 from proofgate._tensors import get_narrow_dtype, is_float, read_array
 from proofgate.errors import InvalidTensorError
+
+_logger = logging.getLogger("proofgate")
 
 
 @dataclass(frozen=True, eq=False)
@@ -51,10 +56,24 @@ class Load:
     """The names in the model whose values were rounded to "BF16" or "F16"."""
     is_trainable: bool
     later_loads: list["Load"] = field(default_factory=list)
-    """The later loads into a submodule or a wrapper, if either of the two has skipped a name."""
+    """The later loads into a submodule or a wrapper, if either of the two has skipped a name.
+    Of those that repeat each other, only the last is listed."""
 
     def has_skipped_names(self) -> bool:
         return bool(self.skipped_names or self.unloaded_names)
+
+    def repeats_load(self, other: "Load") -> bool:
+        """Return whether both have found and done the same, whichever objects they have filled."""
+        return all(
+            value == vars(other)[name]
+            for name, value in vars(self).items()
+            if name not in ("index", "module_id", "tree", "conversion", "later_loads")
+        )
+
+    def is_tree_unreferenced(self) -> bool:
+        """Return whether only this load refers to its dict. A dict allows no weak reference."""
+        probe = replace(self, tree={})
+        return self.tree is not None and sys.getrefcount(self.tree) <= sys.getrefcount(probe.tree)
 
 
 @dataclass
@@ -71,6 +90,8 @@ _tree_loads: dict[str, dict[Hashable, Load]] = {}
 """The distinct loads into dicts or with `skip`, for the hashes of the last loaded models."""
 _MAX_TREE_MODEL_COUNT = 8
 _load_indices = itertools.count()
+_reported_patterns: set[str] = set()
+"""The patterns without a match that have had their warning."""
 
 
 def load_model(
@@ -81,7 +102,7 @@ def load_model(
     has_shards = any(map(is_sharded, own_source.tensors.values()))
     if has_shards:
         check_ranks_agree(own_source.tensors, model_hash)
-    source, conversion = own_source, None
+    source, conversion, own_skip = own_source, None, skip
     try:
         matches = matcher.match_source(source, skip)
         module_only, model_only = matcher.list_unmatched_names(module, source, matches, skip)
@@ -93,6 +114,8 @@ def load_model(
         skip = [*skip, *conversion.list_skipped_names(own_source, skip)]
         matches = matcher.match_source(source, skip)
         module_only, model_only = matcher.list_unmatched_names(module, source, matches, skip)
+    unwrapped_names = [*conversion.saved_names, *conversion.shapes] if conversion else []
+    _check_patterns(own_skip, [*matcher.names, *unwrapped_names, *own_source.tensors])
     loaded = {
         local_name: name
         for local_name, name in matches.items()
@@ -108,12 +131,17 @@ def load_model(
         tree_history = _trees.setdefault((owner, frozenset(source.tensors)), TreeHistory())
         statistics = _digest_statistics(matcher, source, loaded)
         kept_names = tree_history.select_kept_names(native, origin, keep_statistics, statistics)
-        # A dict may be another one than before, so only its counters stay without being asked for.
-        if not keep_statistics:
-            kept_names = {name for name in kept_names if not is_float(matcher.copy_array(name))}
+        own_values = _read_excluded_statistics(matcher, source, loaded)
+        kept_names -= tree_history.list_untrained_names(native, own_values)
     else:
         state = _get_module_state(module)
         kept_names = state.history.select_kept_names(native, origin, keep_statistics)
+        # A parameter can have the name of a statistic, but the optimizer's changes must not stay.
+        kept_names -= {
+            name
+            for local_name, name in loaded.items()
+            if local_name in source.parameter_names and matcher.get_role(name) == "local"
+        }
     arrays = {
         local_name: matcher.copy_array(name)
         for local_name, name in loaded.items()
@@ -145,7 +173,12 @@ def load_model(
     )
     _record_later_load(load, module)
     if is_tree:
-        kept = _digest_statistics(matcher, read_source(module), loaded) if keep_statistics else None
+        result = read_source(module)
+        for values in (own_values, _read_excluded_statistics(matcher, result, loaded)):
+            tree_history.record_untrained_values(
+                {it: values[it] for it in values.keys() - kept_names}
+            )
+        kept = _digest_statistics(matcher, result, loaded) if keep_statistics else None
         tree_history.record_load(native, loaded.values(), kept)
         _record_tree_load(load)
     else:
@@ -193,13 +226,26 @@ def list_bank_loads(bank_key: str | None, model_hash: str, own_loads: Sequence[L
     return [load for load in loads if (load.bank_key, load.model_hash) == (bank_key, model_hash)]
 
 
+def _check_patterns(skip: Sequence[str], names: Sequence[str]) -> None:
+    """Fail if `skip` has no effect. Banks with different modules can share a list of patterns."""
+    unmatched = [it for it in skip if not any(matches_pattern(name, [it]) for name in names)]
+    message = "skip has %s, which matches no whole name in the model or the module, such as %s"
+    if skip and len(unmatched) == len(skip):
+        raise InvalidTensorError(message % (format_names(unmatched), format_names(names[-1:])))
+    for pattern in sorted(set(unmatched) - _reported_patterns):
+        _logger.warning(message, format_names([pattern]), format_names(names[-1:]))
+        _reported_patterns.add(pattern)
+
+
 def _record_later_load(load: Load, module: Any) -> None:
     for earlier_load, other in _list_loaded_modules(load.model_hash).items():
         if other is module or not (load.has_skipped_names() or earlier_load.has_skipped_names()):
             continue
         identities = _identify_tensors(module), _identify_tensors(other)
         if (shared := identities[0] & identities[1]) and shared in identities:
-            earlier_load.later_loads.append(replace(load, tree=None, conversion=None))
+            later_loads = earlier_load.later_loads
+            later_loads[:] = [each for each in later_loads if not load.repeats_load(each)]
+            later_loads.append(replace(load, tree=None, conversion=None, later_loads=[]))
 
 
 def _identify_tensors(module: Any) -> set[Hashable]:
@@ -241,6 +287,17 @@ def _digest_statistics(matcher: Matcher, source: Source, loaded: Mapping[str, st
         if matcher.get_role(loaded[name]) in ("local", "statistic"):
             digest.update(read_array(name, source.tensors[name]).tobytes())
     return digest.digest()
+
+
+def _read_excluded_statistics(
+    matcher: Matcher, source: Source, loaded: Mapping[str, str]
+) -> dict[str, NDArray[Any]]:
+    """Return copies of their values in `source`, by their names in the model."""
+    return {
+        name: np.array(read_array(local_name, source.tensors[local_name]))
+        for local_name, name in loaded.items()
+        if matcher.get_role(name) == "local" and is_float(matcher.copy_array(name))
+    }
 
 
 def _is_finite(source: Source, name: str) -> bool:

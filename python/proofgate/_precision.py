@@ -18,6 +18,10 @@ GetStart: TypeAlias = Callable[[str], NDArray[Any] | None]
 # A sample of this size shows that a tensor was trained in 32 bits, without a pass over all values.
 _SAMPLE_SIZE = 64
 
+# The last two bits of each dtype's significand, within a float32.
+_LAST_BITS = {"BF16": 3 << 16, "F16": 3 << 13}
+_MIN_PRECISE_COUNT = 4
+
 
 def round_array(array: NDArray[Any], dtype_name: str) -> NDArray[Any]:
     """Round to the nearest "BF16" or "F16" value, with ties to even. The result is float32."""
@@ -35,17 +39,21 @@ def infer_training_dtypes(
     """Map each float32 or float64 array that was trained in 16 bits to "BF16" or "F16".
 
     All values of such an array fit the dtype. Constants such as 0.5 do so too, so some value of
-    the submission must also equal its rounded start, and differ from the exact one.
+    the submission must also equal its rounded start, and differ from the exact one. If training
+    has changed every value, several fractions must instead need the dtype's whole precision.
     """
     dtypes: dict[str, str] = {}
-    max_rounded_count = 0
+    max_counts = (0, _MIN_PRECISE_COUNT - 1)
     for dtype_name in ("BF16", "F16"):
         names = [name for name, array in arrays.items() if _fits_dtype(array, dtype_name)]
         rounded_count = sum(
             _count_rounded_values(arrays[name], get_start(name), dtype_name) for name in names
         )
-        if rounded_count > max_rounded_count:
-            dtypes, max_rounded_count = dict.fromkeys(names, dtype_name), rounded_count
+        precise_count = sum(
+            _count_precise_values(arrays[name], get_start(name), dtype_name) for name in names
+        )
+        if (counts := (rounded_count, precise_count)) > max_counts:
+            dtypes, max_counts = dict.fromkeys(names, dtype_name), counts
     return dtypes
 
 
@@ -83,6 +91,16 @@ def _count_rounded_values(array: NDArray[Any], start: NDArray[Any] | None, dtype
     if start is None or start.shape != array.shape:
         return 0
     return int(np.count_nonzero((array != start) & (array == round_array(start, dtype_name))))
+
+
+def _count_precise_values(array: NDArray[Any], start: NDArray[Any] | None, dtype_name: str) -> int:
+    """Count the distinct changed fractions in a sample that need the last bits of the dtype."""
+    if start is None or start.shape != array.shape:
+        return 0
+    sample = array.flat[:_SAMPLE_SIZE].astype(np.float32)
+    is_precise = sample.view(np.uint32) & _LAST_BITS[dtype_name] != 0
+    is_changed_fraction = (sample != start.flat[:_SAMPLE_SIZE]) & (sample != sample.round())
+    return len(np.unique(sample[is_precise & is_changed_fraction]))
 
 
 def _encode_narrow(array: NDArray[Any], dtype_name: str) -> bytes:

@@ -42,6 +42,8 @@ class Source:
     moment_names: list[tuple[str, str]] = field(default_factory=list)
     """The means and variances that belong together, although their names do not show it."""
     frozen_names: set[str] = field(default_factory=set)
+    constant_names: set[str] = field(default_factory=set)
+    """The frozen Keras variables that code outside their layer may assign, such as a callback."""
     quantized_names: set[str] = field(default_factory=set)
     """The entries of quantized weights, which are neither loaded nor submitted."""
     offloaded: dict[str, OffloadedTensor] = field(default_factory=dict)
@@ -202,8 +204,12 @@ def _read_keras_model(model: Any) -> Source:
         # Other state is treated like a buffer of PyTorch: a matrix counts as trained.
         if kind == "statistic" or (kind == "state" and np.squeeze(array).ndim <= 1):
             source.buffer_names.add(name)
+        elif kind in ("frozen", "constant"):
+            source.frozen_names.add(name)
         else:
-            (source.frozen_names if kind == "frozen" else source.parameter_names).add(name)
+            source.parameter_names.add(name)
+        if kind == "constant":
+            source.constant_names.add(name)
     for variables in list_wrapped_moments(model):
         mean, variance = (names.get(id(variable), "") for variable in variables)
         is_state = {mean, variance} <= source.buffer_names | source.parameter_names

@@ -92,14 +92,17 @@ class Model(Mapping[str, NDArray[Any]]):
         After its first call a module keeps its own counters, and with `keep_statistics` also its
         running statistics, while they are finite and until the operator replaces the model. Tensors
         whose names match a pattern in `skip` are neither loaded nor submitted, and need to exist on
-        one side only. Any other mismatch, and a tensor that the module cannot load or train, raises
-        `InvalidTensorError`.
+        one side only. Any other mismatch, a `skip` that matches nothing, and a tensor that the
+        module cannot load or train raise `InvalidTensorError`.
 
         If the module is sharded, as by FSDP2, every rank must make this call, and `submit` too.
         """
         load = load_model(
             self._matcher, self._origin, module, keep_statistics, _list_patterns(skip)
         )
+        for key, earlier in list(self._loads.items()):
+            if earlier.is_tree_unreferenced() and load.repeats_load(earlier):
+                self._loads.pop(key, None)
         self._loads[load.module_id] = load
 
     def save(self, path: str | PathLike[str]) -> None:

@@ -7,6 +7,7 @@ import copy
 import gc
 import io
 import itertools
+import weakref
 from collections import namedtuple
 from types import SimpleNamespace
 
@@ -416,17 +417,53 @@ def test_a_module_that_changes_every_16_bit_value_submits_no_rounding_error(writ
     assert {tensor[1] for tensor in model._encode_trained(weights)} == {"BF16"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the values show the dtype")
-def test_known_issue_a_16_bit_flower_client_that_changes_every_value_is_recognized(write_model):
-    model = write_model(nn.Linear(2, 2))
-    arrays = {name: (torch.tensor(model[name]).bfloat16() + 1).float().numpy() for name in model}
-    assert {tensor[1] for tensor in model._encode_trained(arrays)} == {"BF16"}
+@pytest.mark.parametrize(("dtype", "expected"), [(torch.bfloat16, "BF16"), (torch.half, "F16")])
+def test_a_16_bit_flower_client_that_changes_every_value_is_recognized(
+    write_model, dtype, expected
+):
+    model = write_model(nn.Linear(8, 8))
+    arrays = {name: (torch.tensor(model[name]).to(dtype) + 1).float().numpy() for name in model}
+    assert {tensor[1] for tensor in model._encode_trained(arrays)} == {expected}
 
 
-@pytest.mark.xfail(strict=True, raises=proofgate.InvalidTensorError, reason="a list has no names")
-def test_known_issue_a_list_with_a_trained_layer_normalization_is_accepted(write_model):
+@pytest.mark.parametrize("values", [np.full(64, 1.0078125), np.arange(128, 192), np.arange(64) / 8])
+def test_constants_that_fit_16_bits_are_submitted_as_they_are(write_model, values):
+    model = write_model({"weight": np.full(64, 0.3, "f4")})
+    assert model._encode_trained({"weight": values.astype("f4")})[0][1] == "F32"
+
+
+def test_a_list_with_a_layer_normalization_without_an_offset_is_accepted(write_model):
     network = nn.Sequential(nn.Linear(2, 4), nn.LayerNorm(4, bias=False), nn.Linear(4, 1))
-    write_model([tensor.numpy() for tensor in network.state_dict().values()])
+    model = write_model([tensor.numpy() for tensor in network.state_dict().values()])
+    assert all(map(model.is_trained, model))
+
+
+@pytest.mark.parametrize("skip", ["haed.*", "head", ["haed.*", "own.*"]])
+def test_a_skip_that_matches_nothing_is_refused(write_model, skip):
+    model, tree = write_model(create_variables(1)["params"]), create_variables(5)["params"]
+    with pytest.raises(proofgate.InvalidTensorError, match='no whole name .* "head.kernel"'):
+        model.load_into(tree, skip=skip)
+    assert tree["head"]["kernel"][0, 0] == 5
+
+
+def test_a_pattern_without_a_match_beside_others_gets_one_warning(write_model, caplog):
+    model = write_model(create_variables(1))
+    for _ in range(2):
+        model.load_into(create_variables(5), skip=["*.head.*", "misspelt.*"])
+    assert ['"misspelt.*"' in message for message in caplog.messages] == [True]
+
+
+def test_repeated_loads_retain_no_earlier_dict_or_record(write_model):
+    model, network = write_model(create_network("plain")), create_network("plain")
+    model.load_into(network)
+    model.load_into(first := copy.deepcopy(network.state_dict()), skip="head.*")
+    references = []
+    for _ in range(5):
+        model.load_into(state := network.state_dict(), skip="head.*")
+        references.append(weakref.ref(state))
+    assert [reference() for reference in references[:-1]] == [None] * 4
+    assert len(model._loads[id(network)].later_loads) == 1
+    assert "head.bias" in encode_submission(model, first)
 
 
 def create_tree(value):
@@ -449,16 +486,30 @@ def test_a_tree_gets_the_statistics_first_and_then_keeps_what_a_module_does(
         assert trained["count"] == 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dict may be another than before")
-@pytest.mark.parametrize(("scope", "keep_statistics"), [("batch_stats", False), ("norm", True)])
-def test_known_issue_a_tree_keeps_its_excluded_statistics(write_model, scope, keep_statistics):
+@pytest.mark.parametrize("scope", ["batch_stats", "norm"])
+@pytest.mark.parametrize("keep_statistics", [False, True])
+def test_a_tree_keeps_its_excluded_statistics(tmp_path, scope, keep_statistics):
     def create_scoped_tree(value):
         return {"kernel": np.ones((2, 2), "f4"), scope: create_tree(value)["batch_stats"]}
 
-    model = write_model(create_scoped_tree(1), f"{scope}.*")
-    model.load_into(create_scoped_tree(1), keep_statistics=keep_statistics)
-    model.load_into(trained := create_scoped_tree(9), keep_statistics=keep_statistics)
-    assert trained[scope]["mean"][0] == 9
+    def load_tree(value):
+        model.load_into(tree := create_scoped_tree(value), keep_statistics=keep_statistics)
+        return tree[scope]["mean"][0]
+
+    initial = create_scoped_tree(5 + keep_statistics)
+    model = proofgate.write_initial_model(tmp_path / "model", initial, f"{scope}.*")
+    published = 5 + keep_statistics
+    # The first dict can have any values. Those of 0 or 1 belong to a new one.
+    assert list(map(load_tree, [3, 9, 3, 0, 1, 9])) == [published, 9, *[published] * 3, 9]
+
+
+def test_a_trained_parameter_with_the_name_of_an_excluded_statistic_is_reset(write_model):
+    network = nn.ParameterDict({name: torch.ones(2) for name in ("mean", "var", "weight")})
+    model = write_model(network, ["mean", "var"])
+    for _ in range(2):
+        network["mean"].data += 1
+        model.load_into(network)
+        assert network["mean"][0] == 1
 
 
 def test_a_tree_keeps_the_counters_of_stacked_layers(write_model):

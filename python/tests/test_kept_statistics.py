@@ -44,6 +44,29 @@ def test_no_tree_keeps_the_statistics_of_a_replaced_model(create_cluster, tmp_pa
     assert run_round(11, 8) == [11, 3]
 
 
+def test_no_tree_keeps_excluded_statistics_that_a_replacement_changes(create_cluster, tmp_path):
+    cluster = create_cluster(create_tree(2), exclude=["batch_stats.*"])
+    bank = cluster.open_bank(1)
+
+    def run_round(*own_means):
+        cluster.open_rounds(1)
+        training_round = bank.await_next_round()
+        trees = list(map(create_tree, own_means))
+        for tree in trees:
+            training_round.model.load_into(tree)
+        training_round.submit({"params.bias": training_round.model["params.bias"] + 0.1})
+        training_round.await_end()
+        return [tree["batch_stats"]["mean"][0] for tree in trees]
+
+    assert run_round(0) == [2]
+    assert run_round(7, 0) == [7, 2]
+    proofgate.write_initial_model(tmp_path / "next.safetensors", create_tree(3), "batch_stats.*")
+    cluster.operate("load-model", tmp_path / "next.safetensors")
+    assert run_round(0, 8) == [3, 3]
+    # A dict with the mean 2 was last loaded before the replacement, and was never trained.
+    assert run_round(9, 2) == [9, 3]
+
+
 def test_a_fetched_model_replaces_own_statistics_only_after_a_replacement(create_cluster, tmp_path):
     cluster = create_cluster(create_network(1))
     bank, network, idle_network = cluster.open_bank(1), create_network(0), create_network(0)

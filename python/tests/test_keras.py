@@ -207,6 +207,19 @@ def test_a_layer_that_only_the_bank_has_can_be_skipped(write_model):
     np.testing.assert_equal(submitted, dict(model))
 
 
+@pytest.mark.parametrize(("name", "warning_count"), [("factor", 1), ("running_factor", 0)])
+def test_a_variable_that_a_callback_assigns_gets_a_warning(
+    write_model, caplog, name, warning_count
+):
+    network = create_model(layer := Projection((4,), name, is_parameter=False))
+    model = write_model(network)
+    model.load_into(network)
+    model._encode_trained(network)
+    increment_variable(layer.factor)
+    assert len(model._encode_trained(network)) == 3 - warning_count
+    assert sum("load_into resets them" in each for each in caplog.messages) == warning_count
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a layer's code is inspected")
 def test_known_issue_a_variable_that_a_callback_assigns_is_submitted(write_model):
     network = create_model(layer := Projection((4,), "factor", is_parameter=False))

@@ -134,6 +134,34 @@ pub(crate) fn is_running(name: &str) -> bool {
         || scope.split(['.', '/']).any(|part| part == "batch_stats")
 }
 
+/// Returns true if `name` is the mean or the variance of a pair that import takes for statistics, as in
+/// Flax NNX. `get_tensor` returns the tensors that may be in it.
+pub(crate) fn is_paired<'a>(
+    name: &str,
+    get_tensor: impl Fn(&str) -> Option<TensorView<'a>>,
+) -> bool {
+    // Flax Linen lists what an optimizer changes under `params`.
+    if split_name(name)
+        .0
+        .split(['.', '/'])
+        .any(|part| part == "params")
+    {
+        return false;
+    }
+    let own_means = ["var", "variance"].into_iter().filter_map(|ending| {
+        let (prefix, suffix) = name.rsplit_once(ending)?;
+        Some(format!("{prefix}mean{suffix}"))
+    });
+    own_means.chain([name.to_owned()]).any(|mean_name| {
+        list_partners(&mean_name).iter().any(|spread| {
+            let names = [&mean_name, spread.get_name()];
+            names.contains(&name)
+                && matches!(names.map(&get_tensor), [Some(mean), Some(variance)]
+                    if mean.shape == variance.shape && is_variance_like(&variance))
+        })
+    })
+}
+
 /// Returns the names that the spread of the mean called `name` can have.
 fn list_partners(name: &str) -> Vec<Spread> {
     // Haiku stores `mean_ema/average` and `var_ema/average`.

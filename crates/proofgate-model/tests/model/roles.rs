@@ -134,6 +134,26 @@ fn version_1_statistics_are_averaged_if_they_are_valid_f32_values() {
 }
 
 #[test]
+fn excluded_pair_of_a_mean_and_a_variance_is_local() {
+    use TensorRole::{Frozen, Local};
+    for (names, variance, expected) in [
+        (["a.norm.mean", "a.norm.var"], 1.0, Local),
+        (["a.mean.value", "a.var.value"], 1.0, Local),
+        (["a/mean:0", "a/variance:0"], 1.0, Local),
+        (["a/mean_ema/average", "a/var_ema/average"], 1.0, Local),
+        (["a.log_mean", "a.log_var"], -1.0, Frozen),
+        (["a.params.mean", "a.params.var"], 1.0, Frozen),
+        (["a.first.mean", "a.second.var"], 1.0, Frozen),
+    ] {
+        let mut tensors = Vec::from(names.map(|name| create_vector(name, &[variance])));
+        tensors.push(create_vector("weight", &[1.0]));
+        let model = Model::from_tensors(&tensors, &["a*".into()]).unwrap();
+        let roles = names.map(|name| model.get_role(name).unwrap());
+        assert_eq!(roles, [expected; 2], "{names:?}");
+    }
+}
+
+#[test]
 fn excluded_counters_and_statistics_are_local_and_the_rest_is_frozen() {
     let tensors = [
         create_vector("weight", &[1.0]),
