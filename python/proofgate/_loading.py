@@ -12,12 +12,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from proofgate._base_statistics import reset_base_statistics
 from proofgate._checkpoints import Conversion, find_conversion
 from proofgate._kept import LoadHistory, Origin, TreeHistory
 from proofgate._keras import is_keras_model
 from proofgate._matching import Matcher
 from proofgate._names import format_names, matches_pattern
-from proofgate._ranks import start_agreement
 from proofgate._sources import Source, identify_memory, is_torch_module, read_source
 from proofgate._storage import check_ranks_agree, is_sharded
 from proofgate._targets import assign_arrays
@@ -99,8 +99,7 @@ def load_model(
 ) -> Load:
     """Do what `Model.load_into` describes. The module is unchanged if it does not match."""
     own_source, model_hash = read_source(module), matcher.native.compute_hash()
-    has_shards = any(map(is_sharded, own_source.tensors.values()))
-    if has_shards:
+    if any(map(is_sharded, own_source.tensors.values())):
         check_ranks_agree(own_source.tensors, model_hash)
     source, conversion, own_skip = own_source, None, skip
     try:
@@ -151,6 +150,16 @@ def load_model(
     if conversion:
         arrays = conversion.restore_arrays(own_source, arrays)
     assign_arrays(module, own_source, arrays)
+    if own_source.has_adapter:
+        base_names = module_only - own_source.adapter_aliases.keys()
+        base_names = {name for name in base_names if not matches_pattern(name, skip)}
+        if reset_names := reset_base_statistics(module, own_source, base_names, keep_statistics):
+            _logger.warning(
+                "training has changed the running statistics %s of the base, which the model lacks,"
+                " so load_into has reset them; train with their layers in eval mode, or ask the"
+                " operator to list those layers in modules_to_save",
+                format_names(reset_names),
+            )
 
     untrainable_names = matches.keys() & (source.quantized_names | source.offloaded.keys())
     dtypes = {name: get_narrow_dtype(source.tensors[each]) for each, name in loaded.items()}
@@ -187,8 +196,8 @@ def load_model(
         # Its weights can outlive the module, and what it has skipped must stay known.
         if load.has_skipped_names():
             _record_tree_load(replace(load, conversion=None))
-    if has_shards and origin and origin.training_round:
-        start_agreement(origin.training_round)
+    if origin and origin.agreement and is_torch_module(module):
+        origin.agreement.track_parameters(module.parameters())
     return load
 
 

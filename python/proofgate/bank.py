@@ -10,7 +10,7 @@ from pathlib import Path
 
 from proofgate import _native
 from proofgate._kept import Origin
-from proofgate._ranks import get_training_seconds, stop_agreement
+from proofgate._ranks import StepAgreement
 from proofgate._tensors import Weights
 from proofgate.errors import AlreadySubmittedError
 from proofgate.model import Model
@@ -102,7 +102,9 @@ class Round:
         self._native, self._bank = native, bank
         self._end: RoundEnd | None = None
         self.number = native.get_number()
-        self.model = Model(native.get_model(), Origin(bank, self.number - 1, native))
+        self._agreement = StepAgreement(bank, native)
+        origin = Origin(bank, self.number - 1, native, agreement=self._agreement)
+        self.model = Model(native.get_model(), origin)
         self.l2_bound, self.coordinate_bound = native.get_bounds()
         self.metric_ranges = native.get_metric_ranges()
 
@@ -119,10 +121,10 @@ class Round:
         """The time until training should stop, or 0.
 
         It leaves the time that this bank needs to prove and upload an update, and a margin for one
-        outage: 15 s, or a quarter of the round if that is less. After `load_into` a sharded
-        module, it reaches 0 after the same step of the optimizer on all ranks.
+        outage: 15 s, or a quarter of the round if that is less. After `load_into`, it reaches 0
+        after the same step of the module's optimizer on all ranks of `torch.distributed`.
         """
-        return get_training_seconds(self._native)
+        return self._agreement.get_training_seconds()
 
     @property
     def silence_timeout_seconds(self) -> float:
@@ -139,7 +141,6 @@ class Round:
         whatever its metrics, and one with other weights raises `AlreadySubmittedError`. Also raises
         `InvalidTensorError`, `RefusedError`, `OutcomeUnknownError` or `ServiceTimeoutError`.
         """
-        stop_agreement()
         values = {name: float(value) for name, value in (metrics or {}).items()}
         digest, path, clipping, conflict = self._native.submit(
             self.model._encode_trained(weights), values

@@ -111,9 +111,8 @@ def run_client(
         kept_arrays = {name: trained[name] for name in kept_names if name in trained}
         metrics = _select_metrics(metrics | evaluation, training_round.metric_ranges)
         try:
-            receipts.append(
-                training_round.submit(_remove_rounding(model, arrays, trained), metrics)
-            )
+            weights = _remove_rounding(model, arrays, _average_ties(model, trained))
+            receipts.append(training_round.submit(weights, metrics))
         except InvalidTensorError:
             raise  # The client does not match the model, so every round would fail.
         except ProofgateError as error:
@@ -135,6 +134,21 @@ def _check_divergence(model: Model, trained: _Arrays) -> None:
         is_checked = name in model and model.get_role(name) != "frozen" and array.dtype.kind == "f"
         if is_checked and not np.all(np.abs(array) <= np.finfo(np.float32).max):
             raise _NoResultError(f'diverged: tensor "{name}" is not finite in float32')
+
+
+def _average_ties(model: Model, trained: _Arrays) -> _Arrays:
+    """Give all names of a tied tensor their mean. LocalDpMod adds other noise to each of them."""
+    groups: dict[str, list[str]] = {}
+    for name, array in trained.items():
+        if name in model and model.get_role(name) != "frozen" and array.dtype.kind == "f":
+            groups.setdefault(model._matcher.get_tie_source(name), []).append(name)
+    averaged = dict(trained)
+    for names in groups.values():
+        first, *others = arrays = [trained[name] for name in names]
+        has_one_shape = all(array.shape == first.shape for array in others)
+        if has_one_shape and not all(np.array_equal(array, first) for array in others):
+            averaged |= dict.fromkeys(names, np.asarray(np.mean(arrays, 0, "f8"), first.dtype))
+    return averaged
 
 
 def _remove_rounding(model: Model, sent: _Arrays, trained: _Arrays) -> _Arrays:

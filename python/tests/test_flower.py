@@ -237,3 +237,12 @@ def test_a_variance_that_noise_has_made_negative_becomes_0(tmp_path):
     run_client(bank, NoisyClient())
     expected = {"weight": [-1, 1], "running_mean": [-1, 1], "running_var": [0, 1]}
     np.testing.assert_equal(bank.submissions, [expected])
+
+
+def test_tied_arrays_with_different_noise_are_averaged(tmp_path):
+    tied = torch.ones(2)
+    weights = OrderedDict(embedding=tied, bias=torch.ones(2), head=tied)
+    bank = ScriptedBank(proofgate.write_initial_model(tmp_path / "model", weights), [])
+    run_client(bank, IndexClient(), train_config={"step": 0.5}, tensor_names=sorted(weights))
+    expected = {"bias": [1, 1], "embedding": [1.75, 1.75], "head": [1.75, 1.75]}
+    np.testing.assert_equal(bank.submissions, [expected])

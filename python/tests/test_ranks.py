@@ -1,5 +1,6 @@
-"""Ranks under FSDP2 whose hash seeds and clocks differ. These tests need no cluster."""
+"""Ranks under FSDP2 or DDP whose hash seeds and clocks differ. These tests need no cluster."""
 
+import itertools
 import os
 import subprocess
 import sys
@@ -14,9 +15,12 @@ import torch
 from proofgate._tensors import decode_tensor
 from torch import nn
 from torch.distributed.fsdp import fully_shard
+from torch.nn.parallel import DistributedDataParallel
 
 RANK_COUNT = 2
 ROWS = torch.ones(2, 4)
+ROUND_NUMBERS = itertools.count(1)
+PROBE = nn.Linear(4, 1)
 
 
 def create_layers(seed):
@@ -51,28 +55,61 @@ def check_loading_and_submission(path):
             )
 
 
-def check_end_of_training(rank, path):
-    """The clock of rank 0 runs out after 3 steps, and that of rank 1 after 5."""
+def count_training_steps(path, wrap_network, step_limit, is_first_reader=True):
+    """Run the guide's loop on a rank whose clock runs out after `step_limit` steps."""
     model, step_count = proofgate.write_initial_model(path, create_layers(0)), 0
+    round_number = next(ROUND_NUMBERS)
     native = SimpleNamespace(
-        get_number=lambda: 1,
+        get_number=lambda: round_number,
         get_model=lambda: model._native,
         get_bounds=lambda: (1, 1),
         get_metric_ranges=dict,
-        get_training_seconds=lambda: max(0.0, 3.0 + 2 * rank - step_count),
+        get_training_seconds=lambda: max(0.0, step_limit - step_count),
         get_remaining_seconds=lambda: 20.0 - step_count,
     )
     bank = SimpleNamespace(get_key=lambda: "bank")
-    training_round, network = proofgate.Round(native, bank), fully_shard(create_layers(1))
+    training_round, layers = proofgate.Round(native, bank), create_layers(1)
+    network = wrap_network(layers)
     optimizer = torch.optim.SGD(network.parameters(), 0.01)
-    training_round.model.load_into(network)
-    while training_round.training_seconds > 0:
+    training_round.model.load_into(layers)
+
+    def read_seconds_in_order():
+        if not is_first_reader:
+            torch.distributed.barrier()
+        seconds = training_round.training_seconds
+        if is_first_reader:
+            torch.distributed.barrier()
+        return seconds
+
+    while read_seconds_in_order() > 0:
         network(ROWS).sum().backward()
         step_count += 1
         optimizer.step()
-        # One rank alone may read it, as for a log line.
-        assert rank == 0 or training_round.training_seconds >= 0
-    assert step_count == 3
+        # One rank alone may read the time, load a reference and train another module.
+        if is_first_reader:
+            assert training_round.training_seconds >= 0
+            training_round.model.load_into(create_layers(2))
+            torch.optim.SGD(PROBE.parameters(), 0.01).step()
+    return step_count
+
+
+def check_end_of_training(rank, path):
+    for wrap_network in (fully_shard, DistributedDataParallel):
+        for limits, first_rank in itertools.product([(3, 5), (0, 1)], range(RANK_COUNT)):
+            step_count = count_training_steps(path, wrap_network, limits[rank], rank == first_rank)
+            assert step_count == limits[first_rank]
+
+
+def check_rank_without_the_package(rank, path):
+    """Only rank 0 joins the round, so a collective call of the package would have no partner."""
+    if rank == 0:
+        assert count_training_steps(path, DistributedDataParallel, 3) == 3
+        return
+    network = DistributedDataParallel(create_layers(1))
+    for _ in range(3):
+        torch.distributed.barrier()
+        network(ROWS).sum().backward()
+    torch.distributed.barrier()
 
 
 def test_ranks_load_submit_and_stop_alike(tmp_path):
@@ -93,4 +130,5 @@ if __name__ == "__main__":
     torch.distributed.init_process_group("gloo", store=store, **options)
     check_loading_and_submission(directory / str(rank))
     check_end_of_training(rank, directory / str(rank))
+    check_rank_without_the_package(rank, directory / str(rank))
     torch.distributed.destroy_process_group()

@@ -1,0 +1,55 @@
+"""A PEFT base with running statistics, under a model that is only the adapter. No cluster."""
+
+import copy
+
+import peft
+import proofgate
+import pytest
+import torch
+from torch import nn
+
+ROWS = torch.linspace(-2, 2, 32).reshape(8, 4)
+
+
+def create_network(seed=0):
+    torch.manual_seed(seed)
+    base = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4), nn.Linear(4, 1))
+    base(torch.randn(8, 4))
+    return peft.get_peft_model(base, peft.LoraConfig(r=2, target_modules=["0"])).eval()
+
+
+def change_statistics(network):
+    network.train()(ROWS + 5)
+    return network.eval()
+
+
+@pytest.fixture
+def model(tmp_path):
+    adapter = peft.get_peft_model_state_dict(create_network())
+    return proofgate.write_initial_model(tmp_path / "model", adapter)
+
+
+@pytest.mark.parametrize("convert_network", [lambda it: it, copy.deepcopy, nn.DataParallel])
+def test_a_trained_module_computes_the_published_model(model, caplog, convert_network):
+    model.load_into(network := create_network())
+    network = convert_network(change_statistics(network))
+    for _ in range(2):
+        model.load_into(network)
+        assert network(ROWS).equal(create_network()(ROWS))
+    assert ["modules_to_save" in message for message in caplog.messages] == [True]
+
+
+@pytest.mark.parametrize("options", [{"keep_statistics": True}, {"skip": "*.running_*"}])
+def test_a_bank_can_keep_the_statistics_of_its_base(model, options):
+    model.load_into(network := create_network(), **options)
+    expected = change_statistics(network)(ROWS)
+    model.load_into(network, **options)
+    assert network(ROWS).equal(expected)
+
+
+def test_another_base_keeps_its_statistics(model):
+    model.load_into(network := create_network())
+    network.load_state_dict(create_network(1).state_dict())
+    model.load_into(network)
+    model.load_into(change_statistics(network))
+    assert network(ROWS).equal(create_network(1)(ROWS))
