@@ -53,3 +53,15 @@ def test_another_base_keeps_its_statistics(model):
     model.load_into(network)
     model.load_into(change_statistics(network))
     assert network(ROWS).equal(create_network(1)(ROWS))
+
+
+def test_statistics_in_modules_to_save_are_submitted(tmp_path, caplog):
+    network = create_network(saved_modules=["1"])
+    adapter = peft.get_peft_model_state_dict(network)
+    model = proofgate.write_initial_model(tmp_path / "model", adapter)
+    for _ in range(2):
+        model.load_into(network)
+        tensors = model._encode_trained(change_statistics(network))
+    statistics = [tensor for tensor in tensors if model.get_role(tensor[0]) == "statistic"]
+    assert [tensor[3] != model[tensor[0]].tobytes() for tensor in statistics] == [True] * 2
+    assert not caplog.messages
