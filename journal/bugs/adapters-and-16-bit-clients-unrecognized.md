@@ -8,6 +8,8 @@
 
 **Fix:** The bank's module shows which name components hold adapters, and the model's one name after them is used. `load_into` records the dtype that it has rounded to.
 
-**Still open:** a Flower client hides its module, so only its values show 16 bits. One that changes every value sends its rounding error, which is at most half of the smallest change. A list of arrays has no names, so `write_initial_model` refuses some that have no statistics. The `test_known_issue_*` tests in the same file show both.
+A Flower client hides its module, so four changed values that need the last bits of the dtype now show it too. In a list, a vector of ones after a varying one is a layer's scale and no variance.
 
-**Test:** `test_an_adapter_is_loaded_onto_the_own_base` in `python/tests/test_equivalence.py`. Also `test_a_module_that_changes_every_16_bit_value_submits_no_rounding_error`.
+**Limits:** A Flower model with fewer such values can still send its rounding error, which is at most half of the smallest change. A list that can be read either way is refused, as the guide says.
+
+**Test:** `test_an_adapter_is_loaded_onto_the_own_base` in `python/tests/test_equivalence.py`. Also `test_a_module_that_changes_every_16_bit_value_submits_no_rounding_error`, `test_a_16_bit_flower_client_that_changes_every_value_is_recognized` and `test_a_list_with_a_layer_normalization_without_an_offset_is_accepted`.

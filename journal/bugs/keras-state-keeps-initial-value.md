@@ -10,6 +10,6 @@
 
 **Rejected:** treating every non-trainable variable as state would let banks change constants. A trial forward pass needs inputs, which a subclassed model does not declare.
 
-**Still open:** an assignment in a callback, or in a function of another module, is not seen. `test_known_issue_a_variable_that_a_callback_assigns_is_submitted` shows it.
+**Still open:** an assignment in a callback, or in a function of another module, is not seen when the model is written. `submit` warns once such a variable has changed, and names the remedies: a name that starts with `running_`, or `skip`. `test_known_issue_a_variable_that_a_callback_assigns_is_submitted` shows it.
 
 **Test:** `test_a_variable_that_its_layer_assigns_is_submitted` in `python/tests/test_keras.py`.

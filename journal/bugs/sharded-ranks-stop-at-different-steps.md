@@ -1,15 +1,15 @@
-# The guide's training loop crashed a bank under FSDP2
+# The guide's training loop crashed a bank under FSDP2 or DDP
 
-**Found by:** a model tester.
+**Found by:** a model tester for FSDP2, and another for `DistributedDataParallel`.
 
-**Symptom:** With `while training_round.training_seconds > 0`, one rank began another step while the other was in `submit`, and Gloo aborted.
+**Symptom:** With `while training_round.training_seconds > 0`, one rank began another step while the other was in `submit`. Gloo aborted, or averaged that gradient with one of the next round.
 
 **Cause:** Each rank read its own clock.
 
-**Fix:** After `load_into` of a sharded module, a hook on `Optimizer.step` reduces the ranks' times to their minimum. `training_seconds` is still the rank's own time, but whether it is 0 follows the agreed value.
+**Fix:** After `load_into`, a hook counts the steps of the module's optimizer. The first rank that reads `training_seconds` after a step decides whether it is 0, by `compare_set` on one key in the store of the process group. Otherwise it is still the rank's own time.
 
-**Rejected:** a collective call in the property would hang every program that reads it on rank 0 alone. A hook on the forward pass would hang an evaluation with uneven batches under hybrid sharding.
+**Rejected:** a collective call in the property would hang every program that reads it on rank 0 alone. The first fix, an `all_reduce` after each step, covered only sharded modules. Under DDP it would hang a program in which only rank 0 uses the package.
 
-**Cost:** one `all_reduce` of a scalar per step. A loop without a `torch.optim` optimizer gets no agreement.
+**Cost:** one call to the store per step and rank. A loop without a `torch.optim` optimizer gets no agreement.
 
-**Test:** `test_ranks_load_submit_and_stop_alike` in `python/tests/test_ranks.py`.
+**Test:** `test_ranks_load_submit_and_stop_alike` in `python/tests/test_ranks.py`. It expected the count of the shorter clock, and now expects that of the first reader, in both orders.

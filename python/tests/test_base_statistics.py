@@ -11,11 +11,12 @@ from torch import nn
 ROWS = torch.linspace(-2, 2, 32).reshape(8, 4)
 
 
-def create_network(seed=0):
+def create_network(seed=0, saved_modules=None):
     torch.manual_seed(seed)
     base = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4), nn.Linear(4, 1))
     base(torch.randn(8, 4))
-    return peft.get_peft_model(base, peft.LoraConfig(r=2, target_modules=["0"])).eval()
+    config = peft.LoraConfig(r=2, target_modules=["0"], modules_to_save=saved_modules)
+    return peft.get_peft_model(base, config).eval()
 
 
 def change_statistics(network):

@@ -1,0 +1,15 @@
+# The running statistics of a PEFT base drifted from the published model
+
+**Found by:** a model tester.
+
+**Symptom:** The model was only a LoRA adapter, on a base with BatchNorm. After `load_into`, the bank's module had an accuracy of 0.87, and the base with the published adapter had 0.51.
+
+**Cause:** The base's buffers counted as frozen. Training changed them, `submit` dropped them, and `load_into` had no values for them.
+
+**Fix:** The first `load_into` records them in their layers. Later calls restore them, unless `keep_statistics` or `skip` applies, and warn with the two remedies: eval mode, or `modules_to_save`. A sample of the frozen parameters shows when the bank has loaded another base.
+
+**Rejected:** a refusal would end the loop of every such bank, although its adapter is useful if its data resembles the base's. Forcing eval mode would change how the bank trains.
+
+**Cost:** The tester's bank now measures the true 0.51 until it applies a remedy. Changing the base's dtype or merging the adapter into it counts as another base.
+
+**Tests:** `python/tests/test_base_statistics.py`.
