@@ -1,10 +1,13 @@
 //! What a node does with the messages of an earlier and of a later release.
 
-use proofgate_core::{Principal, Role, protobuf::Message};
+use std::fs;
+
+use proofgate_core::{BankId, BlobRef, Principal, Role, protobuf::Message};
 use proofgate_model::TrainingSettings;
 use proofgate_node::rpc::RaftAppend;
 use proofgate_proto::{
     bank::{GetAnnouncement, GetRound},
+    blob::ReadBlob,
     schema,
 };
 use proofgate_transport::{Code, Rpc, Status};
@@ -13,10 +16,12 @@ use crate::{
     access::{GET_ROUND, connect_as},
     evaluation::create_model,
     support::{
-        assert_contains,
+        TIMEOUT, assert_contains,
         cluster::{TestCluster, create_long_settings, create_settings},
         raw_connection::frame_payload,
+        wait_until,
     },
+    unknown_keys::get_endpoint,
 };
 
 const BANK: Principal = Principal::new(Role::Bank, 1);
@@ -73,6 +78,33 @@ async fn a_bank_of_an_earlier_release_must_upgrade_only_for_new_rules_on_statist
             .await
             .unwrap();
     }
+}
+
+/// A leader of release 0.3 sends the exclusions without the keys, and its upgrade does not change their version.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ingest_node_denies_no_bank_until_its_leader_has_sent_the_keys() {
+    let cluster = TestCluster::create(0, 1, create_settings());
+    let failpoint_path = cluster.get_directory().get_path().join("omit_client_keys");
+    fs::write(&failpoint_path, "fail").unwrap();
+    let cluster = cluster.start_nodes().await;
+    let bank = cluster.open_bank(BankId(1)).unwrap();
+    let node = get_endpoint(&cluster, Principal::new(Role::Ingest, 1));
+    let read_unknown_blob = async || {
+        let request = ReadBlob::Chunks(BlobRef::compute(b"unknown"), 0..1);
+        let client = bank.get_session().get_client();
+        client
+            .download(&node, request, TIMEOUT)
+            .await
+            .err()
+            .unwrap()
+    };
+    let status = read_unknown_blob().await;
+    assert_eq!(status.code(), Code::Unavailable, "{status}");
+    fs::remove_file(failpoint_path).unwrap();
+    wait_until("the node admits the bank", async || {
+        read_unknown_blob().await.code() == Code::NotFound
+    })
+    .await;
 }
 
 /// Encodes `content` in nested fields with these `numbers`, outermost first. Each is below 16.
