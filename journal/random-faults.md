@@ -42,7 +42,7 @@ had made unnecessary. `upload_resumes_at_the_partner_of_a_killed_node` failed on
 ### With partial faults, at `81f0d51`
 
 198 seeds from 410001 on ran six at a time on ten cores, and had 494 rounds. 487 were published, each with every honest bank and no cheater. The other seven had fewer honest banks than `min_participants`.
-Three seeds had a violation: [a coordinator did not start](bugs/open-faults-at-a-node-start.md).
+Three seeds had a violation: [a coordinator did not start](bugs/new-log-on-a-full-disk.md).
 
 ## Defects
 

@@ -6,6 +6,8 @@ use std::{
     path::Path,
 };
 
+use proofgate_core::timeouts::RETRY_DELAY;
+
 const TEMPORARY_PREFIX: &str = ".partial-";
 
 /// Replaces the file at `path` with `parts`, atomically and durably. Only the owner can read it.
@@ -29,6 +31,27 @@ pub(crate) fn prepare_directory(directory: &Path) -> io::Result<()> {
         .into_iter()
         .filter(|name| name.starts_with(TEMPORARY_PREFIX))
         .try_for_each(|name| fs::remove_file(directory.join(name)))
+}
+
+pub(crate) fn is_disk_full(error: &io::Error) -> bool {
+    [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded].contains(&error.kind())
+}
+
+/// Blocks until the disk has space for `write`, which must be safe to repeat. Only a running node
+/// deletes the bodies of ended rounds, so one that exited could never free its disk.
+pub(crate) fn retry_while_full<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    let mut has_warned = false;
+    loop {
+        match write() {
+            Err(error) if is_disk_full(&error) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!(%error, "a write waits for disk space");
+                }
+                std::thread::sleep(RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
 }
 
 /// Makes the creation or renaming of `path` durable.

@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 use super::model_parts::{FROZEN_EXTENSION, ModelParts, TRAINED_EXTENSION, TrainedFile};
 use crate::{
     failpoint,
-    files::{prepare_directory, write_durably},
+    files::{prepare_directory, retry_while_full, write_durably},
     node::{run_blocking, to_retry},
 };
 
@@ -51,7 +51,7 @@ impl BlobFiles {
         report_corruption: impl Fn(String) + Send + Sync + 'static,
     ) -> anyhow::Result<Arc<Self>> {
         let directory = data_directory.join(DIRECTORY_NAME);
-        prepare_directory(&directory)
+        retry_while_full(|| prepare_directory(&directory))
             .with_context(|| format!("cannot open {}", directory.display()))?;
         Ok(Arc::new(Self {
             directory,

@@ -112,7 +112,10 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     let mut tasks = Tasks::default();
     // The leader takes a coordinator's address from the committee.
     let ingest = Ingest::start(&node, &leader_connection, None, &mut tasks)?;
-    let replica = Replica::start(&node).await?;
+    let replica = tokio::select! {
+        replica = Replica::start(&node) => replica?,
+        never = leader_connection.watch_retention_during_start() => match never {},
+    };
     ingest.attach_replica(&replica);
     let signer = LocalSigner::from_replica(signer, node.clone(), &replica);
     let key_holder = KeyHolder::new(node.clone(), replica.applied.clone(), signer.clone());

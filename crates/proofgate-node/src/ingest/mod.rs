@@ -41,7 +41,7 @@ use self::{
 use crate::{
     claim_client::ClaimClient,
     delivery::Relay,
-    files::prepare_directory,
+    files::{prepare_directory, retry_while_full},
     leader_connection::LeaderConnection,
     node::{Node, Tasks},
     raft::Replica,
@@ -84,9 +84,11 @@ pub async fn run_ingest(config_path: &Path) -> anyhow::Result<()> {
 fn open_body_store(node: &Node, disk_space: Arc<DiskSpace>) -> anyhow::Result<Arc<BodyStore>> {
     let directory = node.config.data_directory.join("bodies");
     let memory_bytes = node.config.upload_memory_mib as usize * MIB;
-    prepare_directory(&node.config.data_directory)
-        .and_then(|()| BodyStore::open(&directory, memory_bytes, disk_space))
-        .with_context(|| format!("cannot open {}", directory.display()))
+    let open = || {
+        prepare_directory(&node.config.data_directory)?;
+        BodyStore::open(&directory, memory_bytes, disk_space.clone())
+    };
+    retry_while_full(open).with_context(|| format!("cannot open {}", directory.display()))
 }
 
 /// Opens the bodies and proofs of a node that takes no uploads.

@@ -12,7 +12,8 @@ use proofgate_core::{
     Committee, CoordinatorId, Principal,
     retention::{REQUIRED_WITNESS_COUNT, Retention},
     timeouts::{
-        COORDINATOR_POLL_INTERVAL, HEARTBEAT_TIMEOUT, NODE_DOWN_TIMEOUT, PROBE_TIMEOUT, RETRY_DELAY,
+        COORDINATOR_POLL_INTERVAL, HEARTBEAT_TIMEOUT, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT,
+        PROBE_TIMEOUT, RETRY_DELAY,
     },
 };
 use proofgate_proto::get_endpoint;
@@ -52,6 +53,13 @@ impl LeaderConnection {
         while !is_cut() {
             sleep(COORDINATOR_POLL_INTERVAL).await;
         }
+    }
+
+    /// Learns which rounds have ended while the start of a coordinator is delayed. Its new log may be waiting for
+    /// the space of their bodies.
+    pub async fn watch_retention_during_start(&self) -> Infallible {
+        sleep(NODE_LOST_TIMEOUT).await;
+        self.watch_committee().await
     }
 
     pub(super) async fn watch_committee(&self) -> Infallible {

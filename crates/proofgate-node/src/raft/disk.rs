@@ -35,7 +35,7 @@ use super::{
 };
 use crate::{
     failpoint,
-    files::{list_file_names, prepare_directory, sync_parent},
+    files::{list_file_names, prepare_directory, retry_while_full, sync_parent},
     node::Node,
 };
 
@@ -75,6 +75,7 @@ pub(crate) fn format_disk(node: &Node) -> anyhow::Result<()> {
         "{principal} was formatted or started before; start it without --format, and it rejoins by itself if its data is lost"
     );
     create_storage(node, principal.id.into(), None)
+        .with_context(|| format!("cannot create {}", get_directory(node).display()))
 }
 
 /// Returns the state after the entries that this coordinator is known to have applied, without starting Raft.
@@ -198,7 +199,7 @@ impl IntactDisk {
 /// Moves the best intact storage, or else an empty one, to the directory `raft`.
 fn select_disk(node: &Node) -> anyhow::Result<IntactDisk> {
     let (data_directory, directory) = (&node.config.data_directory, get_directory(node));
-    prepare_directory(data_directory)?;
+    retry_while_full(|| prepare_directory(data_directory))?;
     let restart = load_restart(node)?;
     let epoch = restart
         .as_ref()
@@ -209,7 +210,7 @@ fn select_disk(node: &Node) -> anyhow::Result<IntactDisk> {
         && !WriteCounter::exists(&node.config.identity_directory, raft_id)?
     {
         set_disk_aside(node)?;
-        create_storage(node, raft_id, Some(restart))?;
+        retry_while_full(|| create_storage(node, raft_id, Some(restart)))?;
     }
     let spare = list_file_names(data_directory)?
         .into_iter()
@@ -236,7 +237,10 @@ fn select_disk(node: &Node) -> anyhow::Result<IntactDisk> {
     set_disk_aside(node)?;
     match spare {
         Some(spare) => move_directory(&spare.directory, &directory)?,
-        None => create_storage(node, rand::random::<u64>() | REJOINED_BIT, None)?,
+        None => {
+            let raft_id = rand::random::<u64>() | REJOINED_BIT;
+            retry_while_full(|| create_storage(node, raft_id, None))?;
+        }
     }
     Ok(IntactDisk::read(node, &directory, epoch)?)
 }
@@ -264,23 +268,17 @@ fn set_disk_aside(node: &Node) -> io::Result<()> {
 }
 
 fn move_directory(source: &Path, destination: &Path) -> io::Result<()> {
-    fs::rename(source, destination)?;
+    retry_while_full(|| fs::rename(source, destination))?;
     sync_parent(destination)
 }
 
-fn create_storage(node: &Node, raft_id: u64, restart: Option<&Restart>) -> anyhow::Result<()> {
+fn create_storage(node: &Node, raft_id: u64, restart: Option<&Restart>) -> io::Result<()> {
     let directory = get_directory(node);
-    let create = || {
-        prepare_directory(&node.config.data_directory)?;
-        prepare_directory(&directory)?;
-        LogStore::create(&directory, node.consortium.cluster_id, raft_id)?;
-        if let Some(restart) = restart {
-            write_first_snapshot(&directory, restart)?;
-        }
-        anyhow::Ok(WriteCounter::create(
-            &node.config.identity_directory,
-            raft_id,
-        )?)
-    };
-    create().with_context(|| format!("cannot create {}", directory.display()))
+    prepare_directory(&node.config.data_directory)?;
+    prepare_directory(&directory)?;
+    LogStore::create(&directory, node.consortium.cluster_id, raft_id)?;
+    if let Some(restart) = restart {
+        write_first_snapshot(&directory, restart).map_err(io::Error::other)?;
+    }
+    WriteCounter::create(&node.config.identity_directory, raft_id)
 }

@@ -11,10 +11,10 @@ use std::{
 };
 
 use bytes::Bytes;
-use proofgate_core::{Digest, timeouts::RETRY_DELAY};
+use proofgate_core::Digest;
 
 use super::write_counter::verify_checksum;
-use crate::files::write_durably;
+use crate::files::{is_disk_full, retry_while_full, write_durably};
 
 /// The file grows by this many pages of zeros at a time, so that most syncs write no file metadata.
 /// Each page has its own write: after one large write, Linux caches and dirties them as one folio.
@@ -100,21 +100,6 @@ impl RecordFile {
             }
         }
         self.file.sync_data()
-    }
-}
-
-fn is_disk_full(error: &io::Error) -> bool {
-    [io::ErrorKind::StorageFull, io::ErrorKind::QuotaExceeded].contains(&error.kind())
-}
-
-/// Blocks until the disk has space for `write`, which must be safe to repeat. Only a running coordinator
-/// deletes the bodies of ended rounds, so one that exited could never free its disk.
-pub(super) fn retry_while_full<T>(mut write: impl FnMut() -> io::Result<T>) -> io::Result<T> {
-    loop {
-        match write() {
-            Err(error) if is_disk_full(&error) => std::thread::sleep(RETRY_DELAY),
-            result => return result,
-        }
     }
 }
 

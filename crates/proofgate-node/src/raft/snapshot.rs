@@ -13,10 +13,13 @@ use proofgate_core::{
 };
 
 use super::{
-    LogId, SnapshotMeta, open_error::OpenError, record_file::retry_while_full, types::Snapshot,
-    write_counter::verify_checksum,
+    LogId, SnapshotMeta, open_error::OpenError, types::Snapshot, write_counter::verify_checksum,
 };
-use crate::{failpoint, files::write_durably, schema};
+use crate::{
+    failpoint,
+    files::{retry_while_full, write_durably},
+    schema,
+};
 
 const FORMAT_VERSION: u8 = 2;
 

@@ -1,7 +1,7 @@
 //! Writes that fail with `ENOSPC`, and disks that hang.
 
 use proofgate_core::{
-    Role,
+    Principal, Role,
     state::{Operation, Phase},
 };
 use tokio::time::{Duration, sleep, timeout};
@@ -33,6 +33,36 @@ async fn leader_that_cannot_write_its_log_stops_and_returns() {
         alarms.iter().all(|alarm| alarm.kind != "disk_replaced"),
         "{alarms:?}"
     );
+}
+
+/// Its old bodies may be what fills the disk, and no other process deletes them.
+#[tokio::test]
+async fn coordinator_with_old_data_and_a_full_disk_deletes_ended_bodies_and_waits_for_space() {
+    let node = Principal::new(Role::Coordinator, 1);
+    let enable_fault = |cluster: &Cluster| cluster.nodes.enable_full_disk(node).unwrap();
+    let cluster = Cluster::start_with(Setup::default(), enable_fault).await;
+    let round = cluster.open_round().await;
+    let honest = round.prove_honest();
+    round.store_body_at(&honest[0], node).await;
+    cluster.nodes.save_node_data(node).unwrap();
+    round.expect_receipts(&honest).await;
+    round.finish().await;
+    cluster.wait_until_caught_up(node).await;
+    cluster.nodes.roll_back_node(node).unwrap();
+    let directory = cluster.get_data_path(node).join("bodies");
+    let has_bodies = || std::fs::read_dir(&directory).unwrap().next().is_some();
+    assert!(has_bodies());
+    cluster.nodes.set_disk_full(node, true).unwrap();
+    cluster.start_nodes(&[node]);
+    wait_until("the deletion of the bodies", async || {
+        cluster.assert_no_exits();
+        !has_bodies()
+    })
+    .await;
+    cluster.nodes.set_disk_full(node, false).unwrap();
+    cluster.make_indispensable(&[node]).await;
+    cluster.run_round().await;
+    cluster.assert_no_exits();
 }
 
 define_tests! {
