@@ -14,7 +14,7 @@ use std::{
 use super::{
     ClusterHealth, RoundAlarm, RoundWait,
     congestion::{Congestion, UploadLoad},
-    shared_outage::SharedOutages,
+    shared_outage::{MIN_BANK_COUNT, SharedOutages, count_banks},
     upload_rate::{SAMPLE_DURATION, UploadRate},
 };
 use crate::{
@@ -64,6 +64,8 @@ pub(super) struct BodyWait {
     /// The time for which the holders' silence may still be due to an outage of the leader itself.
     remaining_recovery_time: Duration,
     shared_outages: SharedOutages,
+    /// The time until the bodies with `is_unobserved` are counted.
+    remaining_observation_time: Duration,
     congestion: Congestion,
     incarnations: BTreeMap<Principal, u64>,
     /// Each failure excuses the banks' silence once per round, so a flapping node cannot stretch it.
@@ -87,6 +89,8 @@ struct MissingBody {
     waited: Duration,
     /// The time since its latest byte or poll, without the time that the service has caused.
     silence: Duration,
+    /// Whether none of its bytes has arrived since an outage of the leader, which may have missed a shared outage.
+    is_unobserved: bool,
     /// Whether a shared outage has restarted its window, which happens once.
     has_restarted_window: bool,
     /// The longest round trip that its bank has reported.
@@ -95,6 +99,14 @@ struct MissingBody {
 }
 
 impl MissingBody {
+    fn end_shared_outage(&mut self) {
+        self.silence = Duration::ZERO;
+        // The bank may have to start again at another node.
+        if !std::mem::replace(&mut self.has_restarted_window, true) {
+            self.waited = Duration::ZERO;
+        }
+    }
+
     /// Returns how much longer the bank may be silent. It must notice the stall, and reconnect.
     fn get_remaining_silence(&self, round: &Round, timeouts: &Timeouts) -> Duration {
         (STALL_TIMEOUT + self.get_reconnect_timeout(round, timeouts)).saturating_sub(self.silence)
@@ -208,6 +220,7 @@ impl BodyWait {
         }
         self.record_polls(health);
         self.excuse_shared_outages(health, elapsed, alarms);
+        self.excuse_unobserved_bodies(interval);
         self.is_closed = round.phase != Phase::Open;
         let is_contended = self
             .list_states(round, health)
@@ -260,10 +273,31 @@ impl BodyWait {
         let ended = (self.shared_outages).advance(&silences.collect(), health, elapsed, alarms);
         for id in ended {
             let body = self.bodies.get_mut(&id).expect("it was listed above");
-            body.silence = Duration::ZERO;
-            // The bank may have to start again at another node.
-            if !std::mem::replace(&mut body.has_restarted_window, true) {
-                body.waited = Duration::ZERO;
+            body.end_shared_outage();
+        }
+    }
+
+    /// A leader that was elected or cut off cannot tell whether uploads fell silent together before that. If those
+    /// of enough banks stay silent afterwards, their silence does not count until each is back.
+    fn excuse_unobserved_bodies(&mut self, interval: Interval) {
+        let is_counted = self.remaining_observation_time.is_zero();
+        for body in self.bodies.values_mut() {
+            let is_sending =
+                (body.rate.get_silence()).is_some_and(|it| it.duration < STALL_TIMEOUT);
+            if interval.is_outage {
+                body.is_unobserved = true;
+            } else if is_sending && std::mem::take(&mut body.is_unobserved) && is_counted {
+                body.end_shared_outage();
+            }
+        }
+        self.remaining_observation_time = match interval.is_outage {
+            true => STALL_TIMEOUT,
+            false => (self.remaining_observation_time).saturating_sub(interval.elapsed),
+        };
+        if !is_counted && self.remaining_observation_time.is_zero() {
+            let unobserved = self.bodies.iter().filter(|(_, body)| body.is_unobserved);
+            if count_banks(unobserved.map(|(id, _)| id)) < MIN_BANK_COUNT {
+                (self.bodies.values_mut()).for_each(|body| body.is_unobserved = false);
             }
         }
     }
@@ -404,6 +438,7 @@ impl BodyWait {
             let is_silent = body.get_remaining_silence(round, &timeouts).is_zero();
             let is_excused = round.settings.silence_timeout.is_none()
                 || body.is_lost
+                || body.is_unobserved
                 || self.shared_outages.contains(id);
             if remaining.is_zero() {
                 BodyState::Expired

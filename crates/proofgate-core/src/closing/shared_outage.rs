@@ -10,7 +10,7 @@ use super::{ClusterHealth, RoundAlarm};
 use crate::{BankId, Principal, SubmissionId, timeouts::STALL_TIMEOUT};
 
 /// Fewer banks may have failed by coincidence.
-const MIN_BANK_COUNT: usize = 3;
+pub(super) const MIN_BANK_COUNT: usize = 3;
 /// Uploads have fallen silent together if their last bytes are at most this far apart.
 const MAX_SPREAD: Duration = Duration::from_secs(1);
 /// An outage is detected among the uploads whose last bytes are at most this old.
@@ -52,7 +52,7 @@ impl Outage {
 }
 
 /// A bank can have several uploads, which fail together.
-fn count_banks<'a>(ids: impl IntoIterator<Item = &'a SubmissionId>) -> usize {
+pub(super) fn count_banks<'a>(ids: impl IntoIterator<Item = &'a SubmissionId>) -> usize {
     let banks: BTreeSet<BankId> = ids.into_iter().map(|id| id.bank).collect();
     banks.len()
 }

@@ -536,3 +536,23 @@ fn silence_that_the_leader_has_caused_raises_an_alarm_only_if_it_lasts() {
         }
     }
 }
+
+#[test]
+fn new_leader_awaits_the_silent_uploads_of_three_banks_for_the_whole_window() {
+    for other_banks in [&[3][..], &[3, 4]] {
+        let mut scenario = Scenario::start(1_000);
+        for &bank in other_banks {
+            let other = scenario.cluster.prepare_valid(bank);
+            scenario.cluster.submit(&other);
+            report_round_trip(&mut scenario.leader, &other, 0);
+        }
+        scenario.leader.run_for(&mut scenario.cluster, 10_000);
+        let last_tick_at = scenario.leader.now - QUIET_TICK_INTERVAL;
+        scenario.leader.driver = RoundDriver::take_over(last_tick_at);
+        let waited_ms = scenario.wait_for_refusal(|_, _| None);
+        match other_banks.len() {
+            1 => assert_eq!(waited_ms, 1_000),
+            _ => scenario.assert_whole_window(waited_ms),
+        }
+    }
+}

@@ -374,8 +374,7 @@ async fn uploads_that_fall_silent_together_are_awaited_past_the_silence_timeout(
 
 /// The outage is shorter than the body window, and older than a new leader can detect.
 #[tokio::test]
-#[should_panic(expected = "known issue: a new leader has not awaited a shared outage")]
-async fn known_issue_shared_outage_is_awaited_after_a_change_of_the_leader() {
+async fn shared_outage_is_awaited_after_a_change_of_the_leader() {
     let mut setup = create_setup(120_000, 4);
     setup.settings.min_upload_rate = 10_000;
     let cluster = Cluster::start(setup).await;
@@ -394,10 +393,7 @@ async fn known_issue_shared_outage_is_awaited_after_a_change_of_the_leader() {
     };
     let sends = banks.iter().map(|bank| bank.bank.send(&bank.prepared));
     let (results, ()) = tokio::join!(join_all(sends), end_outage);
-    assert!(
-        results.iter().all(Result::is_ok),
-        "known issue: a new leader has not awaited a shared outage"
-    );
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
 }
 
 /// The bank's polls stand for those between its calls to failed nodes, which take twice the silence limit.
