@@ -2,7 +2,7 @@
 //! files and for the connections of other nodes, so that banks cannot make a write or a peer fail.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     net::IpAddr,
     sync::{
         Arc,
@@ -25,36 +25,89 @@ const GRACE_DIVISOR: usize = 64;
 /// One address has this fraction of the handshakes as its share.
 const ADDRESS_SHARE_DIVISOR: usize = 16;
 
-/// The number of pending handshakes from each address. An IPv6 host has a whole network of 64 bits.
+/// The authenticated addresses are forgotten at this number.
+const MAX_AUTHENTICATED_ADDRESSES: usize = 1 << 17;
+
+/// The pending handshakes, by address. An IPv6 host has a whole network of 64 bits.
 #[derive(Default)]
-pub(crate) struct HandshakeCounts(Mutex<HashMap<IpAddr, usize>>);
+pub(crate) struct HandshakeCounts(Mutex<Handshakes>);
+
+#[derive(Default)]
+struct Handshakes {
+    counts: HashMap<IpAddr, usize>,
+    /// The number of those that got the longer timeout.
+    extended_count: usize,
+    /// The addresses from which a handshake has succeeded, which takes a certificate.
+    authenticated: HashSet<IpAddr>,
+    success_count: usize,
+}
 
 /// One pending handshake. It is removed on drop.
-pub(crate) struct HandshakeEntry<'a>(&'a HandshakeCounts, IpAddr);
+pub(crate) struct HandshakeEntry<'a> {
+    table: &'a HandshakeCounts,
+    source: IpAddr,
+    is_extended: bool,
+}
+
+fn to_source(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 64 << 64).into()),
+        address => address,
+    }
+}
 
 impl HandshakeCounts {
     pub fn add_handshake(&self, address: IpAddr) -> HandshakeEntry<'_> {
-        let source = match address.to_canonical() {
-            IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 64 << 64).into()),
-            address => address,
-        };
-        *self.0.lock().entry(source).or_default() += 1;
-        HandshakeEntry(self, source)
+        let source = to_source(address);
+        *self.0.lock().counts.entry(source).or_default() += 1;
+        HandshakeEntry {
+            table: self,
+            source,
+            is_extended: false,
+        }
+    }
+
+    pub fn record_success(&self, address: IpAddr) {
+        let mut state = self.0.lock();
+        if state.authenticated.len() >= MAX_AUTHENTICATED_ADDRESSES {
+            state.authenticated.clear();
+        }
+        state.authenticated.insert(to_source(address));
+        state.success_count += 1;
+    }
+
+    /// Returns the number of handshakes that have succeeded since the previous call.
+    pub fn take_success_count(&self) -> usize {
+        std::mem::take(&mut self.0.lock().success_count)
     }
 }
 
 impl HandshakeEntry<'_> {
-    /// Returns whether its address has more than its share of `max_handshakes`.
-    pub fn exceeds_share(&self, max_handshakes: usize) -> bool {
-        self.0.0.lock()[&self.1] > max_handshakes / ADDRESS_SHARE_DIVISOR
+    /// Returns whether it may outlast the short timeout while `max_handshakes` are pending. Stalled handshakes look
+    /// like those of distant banks, so half may. A further quarter is for the addresses that have authenticated.
+    pub fn try_extend(&mut self, max_handshakes: usize) -> bool {
+        let mut state = self.table.0.lock();
+        if state.counts[&self.source] > max_handshakes / ADDRESS_SHARE_DIVISOR {
+            return false;
+        }
+        let max_extended_count = match state.authenticated.contains(&self.source) {
+            true => max_handshakes / 4 * 3,
+            false => max_handshakes / 2,
+        };
+        if !self.is_extended && state.extended_count < max_extended_count {
+            state.extended_count += 1;
+            self.is_extended = true;
+        }
+        self.is_extended
     }
 }
 
 impl Drop for HandshakeEntry<'_> {
     fn drop(&mut self) {
-        let mut counts = self.0.0.lock();
-        if let Some(count @ 2..) = counts.remove(&self.1) {
-            counts.insert(self.1, count - 1);
+        let mut state = self.table.0.lock();
+        state.extended_count -= usize::from(self.is_extended);
+        if let Some(count @ 2..) = state.counts.remove(&self.source) {
+            state.counts.insert(self.source, count - 1);
         }
     }
 }
@@ -132,6 +185,19 @@ mod tests {
     use tokio::sync::oneshot::error::TryRecvError;
 
     use super::*;
+
+    #[test]
+    fn authenticated_address_gets_the_longer_timeout_during_a_flood() {
+        let (table, to_address) = (HandshakeCounts::default(), |id| {
+            IpAddr::from([10, 0, 0, id])
+        });
+        table.record_success(to_address(99));
+        let mut entries = Vec::from_iter((0..100).map(|id| table.add_handshake(to_address(id))));
+        let extended_ids = (0..100).filter(|&id| entries[id].try_extend(128));
+        assert!(extended_ids.eq((0..64).chain([99])));
+        entries.drain(..2);
+        assert!(entries[70].try_extend(128) && !entries[71].try_extend(128));
+    }
 
     #[test]
     fn full_table_evicts_the_newest_idle_connection_past_its_grace() {

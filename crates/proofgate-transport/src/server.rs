@@ -40,9 +40,12 @@ use crate::{
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The timeout that applies while `ConnectionTable::max_handshakes` are pending.
 const SATURATED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for an address that has more than its share of them.
+/// The same for a handshake that `HandshakeEntry::try_extend` refuses.
 const FLOOD_HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(250);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A full table of handshakes is saturated if at most this fraction succeeds per `ACCEPT_RETRY_INTERVAL`. Free
+/// slots are no sign of progress, since a client can close its own sockets.
+const MIN_SUCCESS_DIVISOR: usize = 100;
 /// The pause of a bank's connection after a refusal, which bounds the cost of a resend loop.
 const REFUSAL_PAUSE: Duration = Duration::from_millis(5);
 const MAX_NODE_STREAMS: u32 = 65_536;
@@ -109,13 +112,19 @@ async fn accept_connections(listener: TcpListener, server: Arc<Server>, _guard: 
             .drain(..)
             .for_each(|task| drop(runtime.spawn(task)));
     }
-    let handshakes = Arc::new(Semaphore::new(server.connections.max_handshakes));
+    let max_handshakes = server.connections.max_handshakes;
+    let handshakes = Arc::new(Semaphore::new(max_handshakes));
+    let mut checked_at = Instant::now();
     loop {
+        if handshakes.available_permits() == 0 && checked_at.elapsed() >= ACCEPT_RETRY_INTERVAL {
+            checked_at = Instant::now();
+            let success_count = server.handshake_counts.take_success_count();
+            if success_count <= max_handshakes / MIN_SUCCESS_DIVISOR {
+                server.handshakes_saturated.notify_waiters();
+            }
+        }
         let permit = timeout(ACCEPT_RETRY_INTERVAL, handshakes.clone().acquire_owned()).await;
-        let Ok(Ok(permit)) = permit else {
-            server.handshakes_saturated.notify_waiters();
-            continue;
-        };
+        let Ok(Ok(permit)) = permit else { continue };
         match listener.accept().await {
             Ok((socket, address)) => {
                 runtimes
@@ -139,7 +148,7 @@ impl Server {
         handshake_permit: OwnedSemaphorePermit,
     ) {
         let expired = async {
-            let (start, entry) = (
+            let (start, mut entry) = (
                 Instant::now(),
                 self.handshake_counts.add_handshake(address.ip()),
             );
@@ -152,7 +161,7 @@ impl Server {
             };
             while saturated().await.is_ok()
                 && start.elapsed() < SATURATED_HANDSHAKE_TIMEOUT
-                && !entry.exceeds_share(self.connections.max_handshakes)
+                && entry.try_extend(self.connections.max_handshakes)
             {}
         };
         // Boxed, so that an established connection does not retain the state of its handshake.
@@ -165,6 +174,7 @@ impl Server {
             Ok(session) => session,
             Err(error) => return tracing::debug!(%address, %error, "connection refused"),
         };
+        self.handshake_counts.record_success(address.ip());
         let runtime = self.get_runtime(session.peer).clone();
         let serve = async move {
             // Until this task runs, the socket is not in the connection table.
