@@ -9,6 +9,7 @@
 //!
 //! A node cannot tell slow senders from its own congested link. So slow transfers may keep all but the headroom,
 //! and complete however slow the link is. In the headroom they give way, so that none can keep a fast sender out.
+//! A bank with a high penalty keeps no memory from a waiter whose wait would count as a backlog of the service.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -31,6 +32,12 @@ pub(super) const BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const EXCUSED_BYTES_PER_SECOND: u32 = 3_000;
 /// The wait of a bank with this penalty is no backlog of the service. One outage of its link costs less.
 const MAX_EXCUSED_PENALTY: Duration = BLOCK_TIMEOUT.saturating_mul(2);
+/// A transfer of such a bank gets this long for its first bytes.
+const PENALIZED_TIMEOUT: Duration = Duration::from_millis(200);
+/// The interval at which a transfer that waits for its sender checks whether it must give way.
+pub(super) const PREEMPTION_INTERVAL: Duration = Duration::from_millis(100);
+/// A shorter wait is no backlog. It exceeds the time in which a penalized transfer gives way.
+const MIN_BACKLOG_WAIT: Duration = Duration::from_millis(500);
 /// Larger windows and slow transfers leave this fraction of the memory free for new transfers.
 const HEADROOM_DIVISOR: usize = 4;
 
@@ -68,6 +75,7 @@ struct SenderUsage {
 struct Waiter {
     request: MemoryRequest,
     responder: oneshot::Sender<Reservation>,
+    arrived_at: Instant,
 }
 
 /// What a transfer needs memory for.
@@ -115,6 +123,19 @@ impl State {
         }
         *total
     }
+
+    /// Lists the transfers that wait for memory through no fault of their bank.
+    fn list_excused_waiters(&self) -> impl Iterator<Item = &Waiter> {
+        let has_memory =
+            |sender| (self.senders.get(&sender)).is_some_and(|it| it.reservation_count > 0);
+        let first = self.waiters.range(..(MAX_EXCUSED_PENALTY, 0));
+        first.map(|(_, waiter)| waiter).filter(move |waiter| {
+            let (bank, _) = waiter.request.sender;
+            self.senders[&waiter.request.sender].penalty < MAX_EXCUSED_PENALTY
+                && !has_memory((bank, Origin::Bank))
+                && !has_memory((bank, Origin::Node))
+        })
+    }
 }
 
 impl Budget {
@@ -133,16 +154,8 @@ impl Budget {
     /// Returns whether a transfer waits for memory through no fault of its bank.
     pub fn is_exhausted(&self) -> bool {
         let state = self.state.lock();
-        let has_memory =
-            |sender| (state.senders.get(&sender)).is_some_and(|it| it.reservation_count > 0);
-        let is_excused =
-            |waiter: &Waiter| state.senders[&waiter.request.sender].penalty < MAX_EXCUSED_PENALTY;
-        let first = state.waiters.range(..(MAX_EXCUSED_PENALTY, 0));
-        let mut excused = first.filter(|(_, waiter)| is_excused(waiter));
-        excused.any(|(_, waiter)| {
-            let (bank, _) = waiter.request.sender;
-            !has_memory((bank, Origin::Bank)) && !has_memory((bank, Origin::Node))
-        })
+        let mut excused = state.list_excused_waiters();
+        excused.any(|waiter| waiter.arrived_at.elapsed() >= MIN_BACKLOG_WAIT)
     }
 
     /// Waits for the memory of `request`.
@@ -163,7 +176,12 @@ impl Budget {
                 (_, Origin::Node) => Duration::ZERO,
             };
             let key = (rank, state.arrival_count);
-            state.waiters.insert(key, Waiter { request, responder });
+            let waiter = Waiter {
+                request,
+                responder,
+                arrived_at: Instant::now(),
+            };
+            state.waiters.insert(key, waiter);
             key
         });
         let _waiting = WaitingGuard(self, key);
@@ -182,7 +200,9 @@ impl Budget {
             if state.active_count > 0 && state.used_bytes + needed_bytes > self.capacity_bytes {
                 break;
             }
-            let Waiter { request, responder } = first.remove();
+            let Waiter {
+                request, responder, ..
+            } = first.remove();
             state.used_bytes += needed_bytes;
             state.active_count += 1;
             state
@@ -212,6 +232,22 @@ impl Budget {
 impl Reservation {
     pub fn add_received_bytes(&mut self, byte_count: usize) {
         self.received_bytes += byte_count;
+    }
+
+    /// Returns the penalty of this transfer when transfers have waited for `contended_time` in total.
+    fn compute_penalty(&self, contended_time: Duration) -> Duration {
+        let allowance = Duration::from_secs(self.received_bytes as u64) / EXCUSED_BYTES_PER_SECOND;
+        (contended_time - self.initial_contended_time).saturating_sub(allowance)
+    }
+
+    /// Returns whether an excused transfer waits, and this one has raised its bank's penalty above the limit. Otherwise
+    /// one further bank could keep the body window paused, by asking again whenever it gets memory.
+    pub fn is_preempted(&self) -> bool {
+        let mut state = self.budget.state.lock();
+        let penalty = self.compute_penalty(state.update_contended_time());
+        penalty >= PENALIZED_TIMEOUT
+            && state.senders[&self.request.sender].penalty + penalty >= MAX_EXCUSED_PENALTY
+            && state.list_excused_waiters().next().is_some()
     }
 
     /// Notes that the sender is slow, and returns whether it keeps its memory all the same.
@@ -261,10 +297,7 @@ impl Drop for Reservation {
             state.active_count -= 1;
             let usage = state.senders.entry(self.request.sender).or_default();
             usage.reservation_count -= 1;
-            let allowance =
-                Duration::from_secs(self.received_bytes as u64) / EXCUSED_BYTES_PER_SECOND;
-            let contended_time = state.contended_time.0 - self.initial_contended_time;
-            usage.penalty += contended_time.saturating_sub(allowance);
+            usage.penalty += self.compute_penalty(state.contended_time.0);
         });
     }
 }
@@ -302,13 +335,16 @@ mod tests {
         };
         let slow = budget.reserve(create_request(1)).await;
         let own = reserve(1);
+        tokio::time::advance(MIN_BACKLOG_WAIT).await;
         assert!(budget.has_waiters() && !budget.is_exhausted());
         drop(own);
         let second = reserve(2);
+        tokio::time::advance(MIN_BACKLOG_WAIT).await;
         assert!(budget.is_exhausted());
         tokio::time::advance(MAX_EXCUSED_PENALTY).await;
         drop(slow);
         let (second, mut slow) = (second.await, reserve(1));
+        tokio::time::advance(MIN_BACKLOG_WAIT).await;
         assert!(!budget.is_exhausted());
         let third = reserve(3);
         drop(second);
@@ -324,11 +360,30 @@ mod tests {
         let mut other = budget.reserve(create_request(2)).boxed();
         assert!((&mut other).now_or_never().is_none());
         tokio::time::advance(4 * BLOCK_TIMEOUT).await;
+        assert!(slow.is_preempted());
         slow.add_received_bytes(BLOCK_BYTES / 4);
+        assert!(!slow.is_preempted());
         drop(slow);
         let (_other, mut again) = (other.await, budget.reserve(create_request(1)).boxed());
         assert!((&mut again).now_or_never().is_none());
+        tokio::time::advance(MIN_BACKLOG_WAIT).await;
         assert!(budget.is_exhausted());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn penalized_bank_gives_way_before_a_wait_counts_as_a_backlog() {
+        let budget = Budget::new(MIN_BYTES);
+        for timeout in [MAX_EXCUSED_PENALTY, PENALIZED_TIMEOUT] {
+            let slow = budget.reserve(create_request(1)).await;
+            let mut other = budget.reserve(create_request(2)).boxed();
+            assert!((&mut other).now_or_never().is_none());
+            tokio::time::advance(timeout - PREEMPTION_INTERVAL).await;
+            assert!(!slow.is_preempted());
+            tokio::time::advance(PREEMPTION_INTERVAL).await;
+            assert!(slow.is_preempted());
+            tokio::time::advance(PREEMPTION_INTERVAL).await;
+            assert_eq!(budget.is_exhausted(), timeout == MAX_EXCUSED_PENALTY);
+        }
     }
 
     #[tokio::test]

@@ -18,7 +18,7 @@ use tokio::{
 use super::{
     BLOCK_BYTES, Digester, Mismatch, Record, RoundBodies, Transfer,
     blocks::{Block, BlockAssembler},
-    budget::{BLOCK_TIMEOUT, MemoryRequest, Reservation},
+    budget::{BLOCK_TIMEOUT, MemoryRequest, PREEMPTION_INTERVAL, Reservation},
     layout::PREFIX_BYTES,
     partial::{Entry, Origin, Partial},
     round::CheckedBody,
@@ -263,10 +263,11 @@ impl Receiver {
     ) -> Result<Bytes, Status> {
         let (start, budget) = (Instant::now(), &bodies.resources.budget);
         loop {
-            if self.block_wait + start.elapsed() >= BLOCK_TIMEOUT
+            let block_wait = self.block_wait + start.elapsed();
+            let is_evicted = block_wait >= BLOCK_TIMEOUT
                 && budget.has_waiters()
-                && !reservation.keep_for_slow_sender()
-            {
+                && !reservation.keep_for_slow_sender();
+            if is_evicted || (block_wait >= PREEMPTION_INTERVAL && reservation.is_preempted()) {
                 return Err(Status::deadline_exceeded(SLOW_SENDER_MESSAGE));
             }
             tokio::select! {
@@ -276,7 +277,7 @@ impl Receiver {
                     return piece?.ok_or_else(|| Status::out_of_range("the body is shorter than announced"));
                 }
                 Ok(()) = self.claims.changed() => {}
-                () = sleep(TAKEOVER_TIMEOUT) => {}
+                () = sleep(PREEMPTION_INTERVAL) => {}
             }
             let ((newest_number, newest_origin), silence) =
                 (*self.claims.borrow(), start.elapsed());

@@ -5,7 +5,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 use futures::{StreamExt, future::join_all, stream};
 use proofgate_core::{Principal, Role};
 use proofgate_node::rpc::{FoldJob, Heartbeat, IngestLoad, StoreFold};
-use proofgate_proto::upload::Upload;
+use proofgate_proto::{status::Alarm, upload::Upload};
 use proofgate_transport::{Client, Endpoint, Identity, pki};
 use tokio::time::sleep;
 
@@ -116,6 +116,30 @@ async fn unregistered_ingest_node_does_not_pause_the_body_window() {
     )
     .await;
     round.expect_refusal(&honest[0], "body_missing").await;
+}
+
+/// The kind is a label in the metrics of every coordinator.
+#[tokio::test]
+async fn alarm_kind_of_another_node_cannot_end_its_label() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let node = Principal::new(Role::Verifier, 1);
+    let heartbeat = Heartbeat {
+        alarms: vec![Alarm {
+            node,
+            kind: "false_kind\"} 1\n".into(),
+            message: String::new(),
+            age_s: 0,
+        }],
+        ..Heartbeat::default()
+    };
+    cluster.kill_nodes(&[node]);
+    let client = cluster.open_node_client(node);
+    wait_until("the alarm without its special characters", async || {
+        let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
+        let call = client.call(&leader, heartbeat.clone(), Duration::from_secs(5));
+        (call.await).is_ok_and(|it| it.view.alarms.iter().any(|it| it.kind == "false_kind1"))
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -4,13 +4,31 @@
 use std::{fs, io::Read, net::TcpStream, time::Duration};
 
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
 use proofgate_client::{Bank, SendOptions};
-use proofgate_core::{BankId, BankSigned, BlobRef, Outcome, Principal, Role, Submission};
+use proofgate_core::{
+    BankId, BankSigned, BlobRef, Outcome, Principal, Refusal, Role, Submission,
+    state::MAX_ATTEMPTS,
+    timeouts::{RESUMPTION_ALLOWANCE, compute_body_window},
+};
 use proofgate_model::{Dtype, Model, OptimizerState, TensorView};
-use proofgate_proto::{bank::GetOutcomes, blob::ReadBlob, upload::Upload};
+use proofgate_proto::{
+    bank::{GetOutcomes, Progress},
+    blob::ReadBlob,
+    status::ClusterStatus,
+    upload::{Upload, UploadStatus},
+};
+use proofgate_sim::workload::Topology;
 use proofgate_transport::{Client, Code, Endpoint};
-use tokio::time::{sleep, timeout};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
 
 use crate::{
     support::{
@@ -26,9 +44,13 @@ const FROZEN_BYTES: usize = 40 << 20;
 
 /// Returns the most memory that `node` has had resident.
 fn read_peak_bytes(cluster: &TestCluster, node: Principal) -> usize {
+    read_memory_bytes(cluster, node, "VmHWM:")
+}
+
+fn read_memory_bytes(cluster: &TestCluster, node: Principal, field: &str) -> usize {
     let status =
         fs::read_to_string(format!("/proc/{}/status", cluster.get_pid(node).unwrap())).unwrap();
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"));
+    let line = status.lines().find_map(|line| line.strip_prefix(field));
     line.unwrap()
         .trim_end_matches("kB")
         .trim()
@@ -164,101 +186,213 @@ async fn idle_connections_to_the_monitor_make_way_for_newer_ones() {
     assert_eq!(sockets[0].read(&mut [0]).unwrap(), 0);
 }
 
-/// Repeats each kind of call that has exhausted a node or held a round: cancelled reads of `model`, uploads
-/// without credit, and trickling and cancelled uploads of `submission`, whose header is logged.
-async fn send_hostile_calls(bank: &Bank, node: Endpoint, model: BlobRef, submission: &Submission) {
-    const SHORT_TIMEOUT: Duration = Duration::from_millis(20);
-    let client = Client::new(bank.get_session().get_identity(), None);
-    let upload = Upload::new(submission.header.clone(), submission.body.len() as u64);
-    let mut unlogged = BankSigned::clone(&submission.header);
-    unlogged.statement.proof.0[0] ^= 1;
-    let unlogged = Upload::new(unlogged.into(), upload.length);
-    let repeat_calls = async {
-        loop {
-            let flood = stream::repeat(Bytes::from(vec![0; 10_000]));
-            _ = client
-                .download(&node, ReadBlob::Chunks(model, 0..usize::MAX), SHORT_TIMEOUT)
-                .await;
-            _ = client
-                .upload(&node, unlogged.clone(), flood, SHORT_TIMEOUT)
-                .await;
-            sleep(SHORT_TIMEOUT).await;
-        }
-    };
-    let trickle = async {
-        loop {
-            let bytes = stream::iter(submission.body.clone()).then(async |byte| {
-                sleep(Duration::from_millis(300)).await;
-                Bytes::from(vec![byte])
-            });
-            _ = client
-                .upload(&node, upload.clone(), bytes, Duration::from_secs(4))
-                .await;
-            _ = client
-                .upload(&node, upload.clone(), stream::pending(), SHORT_TIMEOUT)
-                .await;
-            sleep(SHORT_TIMEOUT).await;
-        }
-    };
-    tokio::join!(repeat_calls, trickle);
+const SHORT_TIMEOUT: Duration = Duration::from_millis(20);
+const LARGE_DIMENSION: usize = 300_000;
+/// The least that a node accepts. Under 80 transfers fit, and a bank has three bodies.
+const UPLOAD_MEMORY_MIB: u32 = 64;
+/// The limit of docs/sizing.md for a process.
+const MAX_PROCESS_BYTES: usize = 500_000_000;
+/// What all banks share for requests and responses, by the same page.
+const SHARED_REQUEST_BYTES: usize = 64 << 20;
+/// What each bank has for them.
+const BANK_REQUEST_BYTES: usize = 768 << 10;
+
+/// Repeats the calls that have exhausted a node: cancelled reads of `model`, and uploads without credit.
+async fn flood_node(
+    client: &Client,
+    node: &Endpoint,
+    (model, upload): (BlobRef, &Upload),
+    interval: Duration,
+) {
+    let mut header = BankSigned::clone(&upload.header);
+    header.statement.proof.0[0] ^= 1;
+    let unlogged = Upload::new(header.into(), upload.length);
+    loop {
+        let request = ReadBlob::Chunks(model, 0..usize::MAX);
+        _ = client.download(node, request, SHORT_TIMEOUT).await;
+        let flood = stream::repeat(Bytes::from(vec![0; 10_000]));
+        _ = (client.upload(node, unlogged.clone(), flood, SHORT_TIMEOUT)).await;
+        sleep(interval).await;
+    }
 }
 
-/// The limit is that of docs/sizing.md. A pause of the body window would last for 10 minutes.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn honest_banks_get_a_model_within_the_memory_limit_while_others_send_every_hostile_call() {
-    const LARGE_DIMENSION: usize = 300_000;
-    const MAX_PEAK_BYTES: usize = 500_000_000;
-    let cluster = TestCluster::start_minimal(create_settings()).await;
-    let (model, optimizer_state) = (create_model(1, LARGE_DIMENSION), OptimizerState::default());
-    cluster
-        .operator
-        .load_model(&model, &optimizer_state)
-        .await
-        .unwrap();
-    let number = cluster.open_held_round().await;
-    let (banks, nodes) = (cluster.open_banks(), cluster.list_nodes(Role::Coordinator));
-    let (hostile, honest) = banks.split_at(3);
-    let (mut submissions, mut round) = (Vec::new(), None);
-    for bank in hostile {
-        let round = round.insert(bank.await_round(number).await.unwrap());
-        let prepared = bank
-            .prepare(round, vec![1_i16; LARGE_DIMENSION])
-            .await
-            .unwrap();
-        let submission = prepared.load_submission().await.unwrap();
-        let send = bank
-            .get_session()
-            .send_header(&submission, SendOptions::default());
-        send.await.unwrap();
-        submissions.push(submission);
+/// Holds upload memory with one byte per 0.3 s, and cancels a further call whenever the node has ended that one.
+async fn hold_memory(client: &Client, node: &Endpoint, upload: &Upload) {
+    loop {
+        let bytes = stream::repeat(Duration::from_millis(300)).then(sleep);
+        let bytes = bytes.map(|()| Bytes::from_static(&[0]));
+        _ = (client.exchange(node, upload.clone(), bytes, Duration::MAX, |_| {})).await;
+        _ = (client.upload(node, upload.clone(), stream::pending(), SHORT_TIMEOUT)).await;
+        sleep(SHORT_TIMEOUT).await;
     }
-    let blob = round.unwrap().announcement.statement.base.model;
-    let calls = hostile
-        .iter()
-        .zip(&submissions)
-        .flat_map(|(bank, submission)| {
-            let endpoints = nodes.iter().map(|&node| get_endpoint(&cluster, node));
-            endpoints.map(move |node| send_hostile_calls(bank, node, blob, submission))
-        });
-    let run_round = async {
-        let mut rounds = Vec::new();
-        for bank in honest {
-            let round = bank.await_round(number).await.unwrap();
-            bank.submit(&round, vec![1_i16; LARGE_DIMENSION])
-                .await
-                .unwrap();
-            rounds.push(round);
+}
+
+/// Waits for upload memory, and starts again once it has some. So it never keeps another bank waiting.
+async fn wait_for_memory(client: &Client, node: &Endpoint, upload: &Upload) {
+    loop {
+        let credited = Notify::new();
+        let observe = |status: &UploadStatus| {
+            if let UploadStatus::InProgress {
+                credit: Some(_), ..
+            } = status
+            {
+                credited.notify_one();
+            }
+        };
+        tokio::select! {
+            _ = client.exchange(node, upload.clone(), stream::pending(), Duration::MAX, observe) => {}
+            () = credited.notified() => {}
         }
+        sleep(SHORT_TIMEOUT).await;
+    }
+}
+
+/// Logs three headers of `bank` for the commitment of `template`, and returns the request for the body of each.
+async fn log_headers(bank: &Bank, template: &Submission) -> Vec<Upload> {
+    let (session, mut submission) = (bank.get_session(), template.clone());
+    let key = session.get_identity().get_signing_key();
+    let mut commitment = template.commitment.statement.clone();
+    commitment.bank = bank.get_id();
+    submission.commitment = BankSigned::sign(commitment, key).into();
+    let mut uploads = Vec::new();
+    for index in 0..MAX_ATTEMPTS {
+        let mut header = template.header.statement.clone();
+        (header.bank, header.proof.0[1]) = (bank.get_id(), index as u8);
+        submission.header = BankSigned::sign(header, key).into();
+        let progress = (session.send_header(&submission, SendOptions::default())).await;
+        assert!(
+            matches!(progress, Ok(Progress::NeedsBody(_))),
+            "{progress:?}"
+        );
+        uploads.push(Upload::new(
+            submission.header.clone(),
+            submission.body.len() as u64,
+        ));
+    }
+    uploads
+}
+
+/// Runs a round in which two `honest` banks get receipts, while the `hostile` ones send every hostile call to every
+/// node. The second of those only waits for the memory that the others hold. Returns the wait beyond the body window.
+async fn run_hostile_round(cluster: &TestCluster, honest: &[Bank], hostile: &[Bank]) -> Duration {
+    let number = cluster.open_held_round().await;
+    let prepare = async |bank: &Bank| {
+        let round = bank.await_round(number).await.unwrap();
+        let prepared = bank.prepare(&round, vec![1_i16; LARGE_DIMENSION]).await;
+        (round, prepared.unwrap())
+    };
+    let (rounds, prepared): (Vec<_>, Vec<_>) = join_all(honest.iter().map(prepare))
+        .await
+        .into_iter()
+        .unzip();
+    let template = prepared[0].load_submission().await.unwrap();
+    let all_uploads = join_all(hostile.iter().map(|bank| log_headers(bank, &template))).await;
+    let (model, mut callers) = (rounds[0].announcement.statement.base.model, Vec::new());
+    for (index, uploads) in all_uploads.iter().enumerate() {
+        for node in cluster.list_nodes(Role::Coordinator) {
+            let client = Client::new(hostile[index].get_session().get_identity(), None);
+            callers.push((index, client, get_endpoint(cluster, node), uploads));
+        }
+    }
+    let flood_interval = SHORT_TIMEOUT * hostile.len() as u32;
+    let calls = callers.iter().map(async |(index, client, node, uploads)| {
+        let hold = uploads.iter().map(|it| hold_memory(client, node, it));
+        tokio::select! {
+            () = flood_node(client, node, (model, &uploads[0]), flood_interval) => {}
+            _ = join_all(hold), if *index != 1 => {}
+            () = wait_for_memory(client, node, &uploads[0]), if *index == 1 => {}
+        }
+    });
+    let run_round = async {
+        let expected_count = (hostile.len() as u32 - 1) * MAX_ATTEMPTS;
+        let are_open = |status: &ClusterStatus| {
+            (status.nodes.iter()).all(|node| node.upload_count >= expected_count)
+        };
+        cluster
+            .wait_for_status("the uploads are open", are_open)
+            .await;
+        let sends = honest.iter().zip(&prepared).map(|(bank, it)| bank.send(it));
+        try_join_all(sends).await.unwrap();
         cluster.end_round(&honest[0], &rounds[0]).await
     };
     let ended = tokio::select! {
         _ = join_all(calls) => unreachable!("the calls repeat"),
-        ended = timeout(2 * TIMEOUT, run_round) => ended.unwrap(),
+        ended = timeout(3 * TIMEOUT, run_round) => ended.unwrap(),
     };
     assert_eq!(ended.get_abort_reason(), None);
-    for node in nodes {
-        let peak_bytes = read_peak_bytes(&cluster, node);
-        println!("{node}: {peak_bytes} bytes");
-        assert!(peak_bytes < MAX_PEAK_BYTES, "{node}: {peak_bytes} bytes");
+    let (_, client, node, uploads) = &callers[0];
+    let outcomes = client.call(node, GetOutcomes { round: number }, TIMEOUT);
+    let outcomes = outcomes.await.unwrap().unwrap();
+    let Some((_, Some(Outcome::Refused(Refusal::BodyMissing { window_ms })))) = outcomes.first()
+    else {
+        panic!("expected body_missing: {outcomes:?}");
+    };
+    let window = compute_body_window(&create_settings(), uploads[0].length as usize);
+    Duration::from_millis(*window_ms).saturating_sub(window)
+}
+
+/// Checks the limits on memory and on the delay of a round. A pause of the body window would last for 10 minutes.
+async fn check_hostile_rounds(hostile_count: u32, max_pause: Duration) {
+    let topology = Topology {
+        verifiers: 0,
+        ingest_nodes: 0,
+        ..Topology::default()
+    };
+    let cluster = TestCluster::create_with_banks(topology, 2 + hostile_count, create_settings());
+    let nodes = cluster.list_nodes(Role::Coordinator);
+    for &node in &nodes {
+        let directory = cluster.get_directory().get_node(node);
+        (directory.update_config(|config| config.upload_memory_mib = UPLOAD_MEMORY_MIB)).unwrap();
+        // By default the allocator maps 1 GiB at once, within which `RLIMIT_DATA` has no effect.
+        cluster.set_environment(node, "MIMALLOC_ARENA_RESERVE", Some("32MiB"));
     }
+    let cluster = cluster.start_nodes().await;
+    for &node in &nodes {
+        // The stacks of the threads are mapped, and hardly resident.
+        let [mapped, resident] =
+            ["VmData:", "VmRSS:"].map(|it| read_memory_bytes(&cluster, node, it));
+        let current @ maximum = Some((MAX_PROCESS_BYTES + mapped - resident) as u64);
+        let pid = Pid::from_raw(cluster.get_pid(node).unwrap() as i32);
+        prlimit(pid, Resource::Data, Rlimit { current, maximum }).unwrap();
+    }
+    let (model, optimizer_state) = (create_model(1, LARGE_DIMENSION), OptimizerState::default());
+    (cluster.operator.load_model(&model, &optimizer_state).await).unwrap();
+    let banks =
+        Vec::from_iter((1..=2 + hostile_count).map(|id| cluster.open_bank(BankId(id)).unwrap()));
+    let ((honest, hostile), mut pauses) = (banks.split_at(2), Vec::new());
+    let initial_bytes = Vec::from_iter(nodes.iter().map(|&it| read_peak_bytes(&cluster, it)));
+    // A loaded machine may pause the window too. What hostile banks can do, they can do in every round.
+    while pauses.last().is_none_or(|&pause| pause > max_pause) {
+        assert!(pauses.len() < 4, "the window was paused for {pauses:?}");
+        pauses.push(run_hostile_round(&cluster, honest, hostile).await);
+    }
+    assert!(
+        cluster.list_exits().is_empty(),
+        "{:?}",
+        cluster.list_exits()
+    );
+    for (node, initial_bytes) in nodes.into_iter().zip(initial_bytes) {
+        let peak_bytes = read_peak_bytes(&cluster, node);
+        // A coordinator may receive the model after the first measurement.
+        let allowed_bytes = ((UPLOAD_MEMORY_MIB as usize) << 20)
+            + SHARED_REQUEST_BYTES
+            + hostile.len() * BANK_REQUEST_BYTES
+            + FROZEN_BYTES;
+        assert!(
+            peak_bytes < MAX_PROCESS_BYTES.min(initial_bytes + allowed_bytes),
+            "{node}: from {initial_bytes} to {peak_bytes} bytes"
+        );
+    }
+}
+
+/// The last second is for the ticks.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bank_that_sends_every_hostile_call_delays_a_round_by_its_body_window() {
+    check_hostile_rounds(1, RESUMPTION_ALLOWANCE + Duration::from_secs(1)).await;
+}
+
+/// These banks fill the memory less than twice. Each can keep the second waiting for 10 s, and as long with its copies.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn honest_banks_get_a_model_within_the_memory_limit_while_others_send_every_hostile_call() {
+    check_hostile_rounds(30, RESUMPTION_ALLOWANCE + Duration::from_secs(41)).await;
 }

@@ -88,9 +88,14 @@ impl TestCluster {
 
     /// Lays out the nodes of `topology`. No process runs yet.
     pub fn from_topology(topology: Topology, settings: RoundSettings) -> Self {
+        Self::create_with_banks(topology, BANK_COUNT, settings)
+    }
+
+    /// The same with `bank_count` banks. [`Self::open_banks`] opens the first [`BANK_COUNT`].
+    pub fn create_with_banks(topology: Topology, bank_count: u32, settings: RoundSettings) -> Self {
         TEST_PERMIT.with(|_| ());
         let specification =
-            ClusterSpecification::new(topology, BANK_COUNT, DIMENSION, settings).unwrap();
+            ClusterSpecification::new(topology, bank_count, DIMENSION, settings).unwrap();
         let cluster = LocalCluster::create_temporary(BINARY, &specification).unwrap();
         let operator_shell =
             Shell::from_config(&cluster.get_directory().get_operator_config_path());
