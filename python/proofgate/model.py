@@ -106,8 +106,14 @@ class Model(Mapping[str, NDArray[Any]]):
         self._loads[load.module_id] = load
 
     def save(self, path: str | PathLike[str]) -> None:
-        """Write the model as a safetensors file, whose SHA-256 hash is `hash`."""
-        Path(path).write_bytes(self._native.to_bytes())
+        """Write the model as a safetensors file, whose SHA-256 hash is `hash`.
+
+        An existing file is replaced atomically, so a process that has mapped it is not affected.
+        """
+        if Path(path).exists() and not Path(path).is_file():  # A pipe or a device.
+            Path(path).write_bytes(self._native.to_bytes())
+        else:
+            self._native.write_file(path)
 
     def _encode_trained(self, weights: Weights) -> list[EncodedTensor]:
         """Encode `weights` under the names of the model."""

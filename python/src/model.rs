@@ -2,9 +2,12 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io,
+    path::PathBuf,
     sync::Arc,
 };
 
+use proofgate_client::write_output_file;
 use proofgate_core::Digest;
 use proofgate_model::{
     Dtype, ImportOptions, Normalization, Spread, TensorRole, TensorView,
@@ -77,6 +80,15 @@ impl Model {
 
     fn to_bytes(&self) -> &[u8] {
         self.0.as_bytes()
+    }
+
+    /// Replaces the regular file at `path` atomically.
+    fn write_file(&self, py: Python<'_>, path: PathBuf) -> io::Result<()> {
+        py.detach(|| write_output_file(&path, self.0.as_bytes()))
+            .map_err(|error| {
+                let message = format!("cannot write {}: {error}", path.display());
+                io::Error::new(error.kind(), message)
+            })
     }
 
     fn list_names(&self) -> Vec<String> {

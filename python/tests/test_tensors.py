@@ -1,6 +1,7 @@
 """Tensors as real training code produces them give the right model, or an error that names them."""
 
 import hashlib
+import os
 import subprocess
 
 import numpy as np
@@ -181,3 +182,18 @@ def test_a_frozen_tensor_is_not_read_but_its_shape_is_checked(create_cluster, jo
     with pytest.raises(proofgate.InvalidTensorError, match=r"shape \[3, 2\], expected \[2, 3\]"):
         training_round.submit(WEIGHTS | {"kernel": np.zeros((3, 2))})
     assert training_round.submit(WEIGHTS | {"kernel": Unreadable()}).round_number == 1
+
+
+def test_saving_does_not_change_the_file_that_a_reader_has_opened(tmp_path):
+    previous = proofgate.write_initial_model(path := tmp_path / "model", WEIGHTS)
+    with path.open("rb") as reader:
+        model = proofgate.write_initial_model(path, {"bias": np.ones(3, np.float32)})
+        assert hashlib.sha256(reader.read()).hexdigest() == previous.hash
+    assert hashlib.sha256(path.read_bytes()).hexdigest() == model.hash
+
+
+def test_a_model_can_be_saved_to_a_pipe(tmp_path):
+    os.mkfifo(path := tmp_path / "pipe")
+    with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
+        model = proofgate.write_initial_model(path, WEIGHTS)
+        assert hashlib.sha256(reader.read()).hexdigest() == model.hash
