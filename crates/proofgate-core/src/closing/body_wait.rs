@@ -337,11 +337,12 @@ impl BodyWait {
             }
             let mut body = previous.remove(&attempt.id).unwrap_or_default();
             let is_accepted = attempt.status != AttemptStatus::Pending;
-            if is_accepted && !body.is_accepted {
+            let is_lost = is_accepted || !attempt.holders.is_empty();
+            if is_lost && !body.is_lost {
                 lost_banks.push(attempt.id.bank);
             }
             body.is_accepted = is_accepted;
-            body.is_lost |= is_accepted || !attempt.holders.is_empty();
+            body.is_lost |= is_lost;
             body.holders.clone_from(&attempt.holders);
             self.bodies.insert(attempt.id, body);
         }

@@ -8,7 +8,7 @@ use super::{
     deadline::{DeadlineGuard, list_coordinators},
 };
 use crate::{
-    Principal,
+    Principal, SubmissionId,
     state::{Attempt, AttemptStatus, ExtensionCause, Phase, Round, RoundCommand, Tick},
     timeouts::{
         COMMIT_TIMEOUT, QUIET_MARGIN, QUIET_TICK_INTERVAL, TICK_INTERVAL, compute_stall_timeout,
@@ -44,6 +44,8 @@ pub struct RoundDriver {
     /// Whether the coordinators were overloaded or late during the latest tick.
     is_service_slow: bool,
     has_reported_extension: bool,
+    /// The pending submissions that wait for a fold, not for verdicts.
+    verified: BTreeSet<SubmissionId>,
     waits: Vec<RoundWait>,
     alarms: Vec<RoundAlarm>,
 }
@@ -87,6 +89,7 @@ impl RoundDriver {
             stall_time: Duration::ZERO,
             is_service_slow: false,
             has_reported_extension: false,
+            verified: BTreeSet::new(),
             waits: Vec::new(),
             alarms: Vec::new(),
         }
@@ -166,6 +169,11 @@ impl RoundDriver {
         }
         // Banks can cause an overload, so it keeps the round open only until the extensions reach their limit.
         commit_tick(tick, is_deadline)
+    }
+
+    /// Sets the pending submissions that wait for a fold. Only the reported waits depend on them.
+    pub fn set_verified(&mut self, submissions: impl Iterator<Item = SubmissionId>) {
+        self.verified = submissions.collect();
     }
 
     /// Returns what the closed round waits for, the most actionable first.
@@ -291,15 +299,15 @@ impl RoundDriver {
         let stored = round
             .list_needed_bodies()
             .filter(|attempt| !self.bodies.contains(attempt.id));
-        let (pending, accepted): (Vec<_>, Vec<_>) =
-            stored.partition(|attempt| attempt.status == AttemptStatus::Pending);
+        let (pending, verified): (Vec<_>, Vec<_>) = stored
+            .partition(|it| it.status == AttemptStatus::Pending && !self.verified.contains(&it.id));
         let verdicts = pending.into_iter().map(|attempt| RoundWait::Verdict {
             bank: attempt.id.bank,
             holders: list_holders(attempt),
         });
         waits.extend(verdicts.take(MAX_LISTED_WAITS));
         if waits.is_empty() {
-            let holders: BTreeSet<_> = accepted.into_iter().flat_map(list_holders).collect();
+            let holders: BTreeSet<_> = verified.into_iter().flat_map(list_holders).collect();
             waits.push(RoundWait::Sum {
                 holders: holders.into_iter().collect(),
             });

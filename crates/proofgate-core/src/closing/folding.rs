@@ -1,7 +1,7 @@
-//! Decides when and where accepted bodies are folded into the durable sum, and seals the round.
+//! Decides when and where verified bodies are folded into the durable sum, and seals the round.
 //!
-//! Each fold adds the bodies accepted since the previous one. Their receipts wait for it, so no
-//! receipt depends on a body, and the work that follows the deadline is that of the last moments only.
+//! Each fold adds the bodies verified since the previous one, and their acceptances are logged with it. So no
+//! acceptance depends on a body, and the work that follows the deadline is that of the last moments only.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,7 +11,8 @@ use std::{
 use super::{ClusterHealth, FoldWeights};
 use crate::{
     BlobRef, NodeRegistry, Principal, SiteId, SubmissionId, WeightClasses,
-    state::{Fold, Phase, Round, RoundCommand},
+    decision::{AcceptanceQueue, Decisions},
+    state::{Attempt, AttemptStatus, Fold, Phase, Round, RoundCommand},
     timeouts::{NODE_LOST_TIMEOUT, TICK_INTERVAL},
 };
 
@@ -27,8 +28,10 @@ const MAX_PAUSE: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct FoldScheduler {
     running: Option<RunningFold>,
-    /// A fold that is durable, and not yet in the log.
+    /// A fold of accepted bodies alone that is durable, and not yet in the log.
     stored: Option<Fold>,
+    /// A durable fold with the acceptances that it needs in the log. No fold starts meanwhile, since they may fail.
+    accepting: Option<(Fold, Decisions)>,
     /// The end and the duration of the latest fold that succeeded.
     previous: Option<(Duration, Duration)>,
     retry_at: Duration,
@@ -48,6 +51,7 @@ pub struct FoldScheduler {
 struct RunningFold {
     started_at: Duration,
     participant_count: u32,
+    decisions: Decisions,
     holders: Vec<Principal>,
     /// Its holders that were not suspect at the start.
     responsive_holders: Vec<Principal>,
@@ -62,11 +66,13 @@ pub struct FoldInputs<'a> {
     pub health: &'a ClusterHealth,
     /// The nodes' sites.
     pub registry: &'a NodeRegistry,
+    /// The submissions that wait for a fold.
+    pub queue: &'a AcceptanceQueue,
     /// The round's weight classes.
     pub classes: &'a WeightClasses,
     /// The number of failed audits in this round, if the sealed sum is the one that failed last.
     pub audit_failure_count: Option<usize>,
-    /// Whether the command of a [`FoldAction::Commit`] is still on its way. The next fold does not wait for it.
+    /// Whether the command of a [`FoldAction::Commit`] is still on its way.
     pub is_committing: bool,
 }
 
@@ -79,8 +85,10 @@ pub struct FoldPlan {
     pub shares: BTreeMap<Principal, Vec<SubmissionId>>,
     /// Their weights.
     pub weights: FoldWeights,
-    /// The number of acceptances in the result.
+    /// The number of updates in the result.
     pub participant_count: u32,
+    /// The acceptances of the pending submissions among `shares`.
+    pub decisions: Decisions,
     /// Whether each coordinator fetches every share from its holder. That saves the round trip through
     /// the reducers, and moves one sum per holder instead of one in all.
     pub is_direct: bool,
@@ -114,13 +122,13 @@ pub enum FoldAction {
 
 impl FoldScheduler {
     /// Returns a value that changes whenever a change of `round` may need a step.
-    pub fn get_trigger(round: &Round) -> impl PartialEq + use<> {
-        let has_unfolded = round.ledger.get_accepted_count() > round.get_folded_count();
+    pub fn get_trigger(round: &Round, queue: &AcceptanceQueue) -> impl PartialEq + use<> {
         let remaining_ms = round.clock.get_remaining_ms();
         (
             round.phase,
-            round.is_ready_to_seal(),
-            has_unfolded,
+            is_verified(round, queue),
+            list_foldable(round, queue).next().is_some(),
+            (round.ledger.get_accepted_count(), round.fold),
             remaining_ms,
         )
     }
@@ -147,7 +155,7 @@ impl FoldScheduler {
         result: Option<Result<BlobRef, FoldError>>,
         now: Duration,
     ) -> FoldAction {
-        self.forget_logged_fold(round);
+        self.forget_logged_fold(round, inputs.queue);
         // An audit that fails during a recount has seen the sum that is being replaced.
         let failure_count = inputs.audit_failure_count.unwrap_or(0);
         if failure_count > self.handled_audit_failure_count {
@@ -159,7 +167,7 @@ impl FoldScheduler {
         }
         if let Some(result) = result {
             self.record_result(result, now);
-            self.forget_logged_fold(round);
+            self.forget_logged_fold(round, inputs.queue);
         }
         if let Some(command) = self.find_command(round).filter(|_| !inputs.is_committing) {
             return FoldAction::Commit(command);
@@ -168,14 +176,19 @@ impl FoldScheduler {
         let has_unfolded =
             round.ledger.get_accepted_count() > durable.map_or(0, |fold| fold.participant_count);
         let has_work = match round.phase {
-            Phase::Open | Phase::Closed => has_unfolded || self.needs_recount,
+            _ if self.accepting.is_some() => false,
+            Phase::Open | Phase::Closed => {
+                has_unfolded
+                    || self.needs_recount
+                    || list_foldable(round, inputs.queue).next().is_some()
+            }
             Phase::Sealed => self.needs_recount,
             Phase::Published | Phase::Aborted => false,
         };
         if !has_work {
             return FoldAction::Wait(None);
         }
-        let start_at = self.compute_start_time(round, inputs.health, now);
+        let start_at = self.compute_start_time(round, inputs, now);
         if now < start_at {
             return FoldAction::Wait(Some(start_at));
         }
@@ -191,6 +204,7 @@ impl FoldScheduler {
         let running = RunningFold {
             started_at: now,
             participant_count,
+            decisions: plan.decisions.clone(),
             holders: holders.clone().collect(),
             is_last_resort: !holders
                 .clone()
@@ -219,10 +233,14 @@ impl FoldScheduler {
         };
         match result {
             Ok(masked_sum) => {
-                self.stored = Some(Fold {
+                let fold = Fold {
                     participant_count: running.participant_count,
                     masked_sum,
-                });
+                };
+                match running.decisions.submissions.is_empty() {
+                    true => self.stored = Some(fold),
+                    false => self.accepting = Some((fold, running.decisions)),
+                }
                 self.previous = Some((now, now - running.started_at));
                 (self.consecutive_failure_count, self.needs_recount) = (0, false);
                 self.has_holder_failed = false;
@@ -253,7 +271,12 @@ impl FoldScheduler {
     }
 
     /// Drops the durable fold once the log has it, or has no more use for it.
-    fn forget_logged_fold(&mut self, round: &Round) {
+    fn forget_logged_fold(&mut self, round: &Round, queue: &AcceptanceQueue) {
+        let is_waiting = |&id: &SubmissionId| {
+            let attempt = round.ledger.find_attempt(id);
+            queue.contains(id) && attempt.is_some_and(|it| it.status == AttemptStatus::Pending)
+        };
+        (self.accepting).take_if(|(_, decisions)| !decisions.submissions.iter().all(is_waiting));
         let is_sealed = round.phase == Phase::Sealed;
         self.stored.take_if(|fold| {
             if is_sealed {
@@ -269,6 +292,9 @@ impl FoldScheduler {
 
     /// Returns the command that logs the latest durable sum, as the seal if it is complete.
     fn find_command(&self, round: &Round) -> Option<RoundCommand> {
+        if let Some((fold, decisions)) = self.accepting.clone() {
+            return Some(RoundCommand::Accept { decisions, fold });
+        }
         let is_sealed = round.phase == Phase::Sealed;
         let latest = self.stored.or(round.fold.filter(|_| !is_sealed))?;
         let is_complete = (is_sealed || round.is_ready_to_seal())
@@ -282,10 +308,11 @@ impl FoldScheduler {
         self.stored.map(RoundCommand::Fold)
     }
 
-    fn compute_start_time(&self, round: &Round, health: &ClusterHealth, now: Duration) -> Duration {
-        let is_final = round.is_ready_to_seal() || round.phase == Phase::Sealed;
+    fn compute_start_time(&self, round: &Round, inputs: FoldInputs<'_>, now: Duration) -> Duration {
+        let is_final = is_verified(round, inputs.queue) || round.phase == Phase::Sealed;
         if let Some(running) = &self.running {
-            let is_replaceable = is_final || running.is_last_resort || running.has_suspect(health);
+            let is_replaceable =
+                is_final || running.is_last_resort || running.has_suspect(inputs.health);
             return now + TICK_INTERVAL * u32::from(!is_replaceable);
         }
         let due_at = match self.previous {
@@ -297,7 +324,7 @@ impl FoldScheduler {
         due_at.max(self.retry_at)
     }
 
-    /// Plans the unfolded acceptances, up to the first that has no usable holder. If that leaves none, it tries
+    /// Plans the bodies that have a usable holder. If there is none, it tries
     /// the other holders, since the coordinators may reach one whose heartbeats do not reach the leader.
     fn create_plan(&self, round: &Round, inputs: FoldInputs<'_>) -> Option<FoldPlan> {
         self.plan_with_holders(round, inputs, |node| self.is_usable(node, inputs.health))
@@ -313,6 +340,7 @@ impl FoldScheduler {
         let FoldInputs {
             health,
             registry,
+            queue,
             classes,
             ..
         } = inputs;
@@ -333,21 +361,39 @@ impl FoldScheduler {
                 (node, rank)
             })
             .collect();
-        let mut shares: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        let mut participant_count = base_count;
-        for attempt in round.ledger.list_accepted(base_count as usize) {
+        let list_holders = |attempt: &Attempt| -> Vec<_> {
             let holders = attempt.holders.iter().map(|holder| holder.node);
-            let live_holders = holders.filter_map(|node| Some((node, ranks.get(&node)?)));
-            let best = live_holders.min_by_key(|&(node, rank)| {
+            (holders.filter_map(|node| Some((node, *ranks.get(&node)?)))).collect()
+        };
+        // A fold holds a prefix of the acceptances, so only a complete one can take further submissions.
+        let accepted = round.ledger.list_accepted(base_count as usize);
+        let mut bodies: Vec<_> = accepted
+            .map(|attempt| (attempt.id, list_holders(attempt)))
+            .take_while(|(_, holders)| !holders.is_empty())
+            .collect();
+        let mut candidates: BTreeMap<_, _> = list_foldable(round, queue)
+            .filter(|_| base_count + bodies.len() as u32 == round.ledger.get_accepted_count())
+            .map(|attempt| (attempt.id, list_holders(attempt)))
+            .collect();
+        // Unusable holders are tried one at a time, so that a lost one blocks only its own bodies.
+        let best = (candidates.values().flatten().copied()).min_by_key(|&(_, rank)| rank);
+        let only_holder = best.filter(|&(node, _)| !self.is_usable(node, health));
+        candidates.retain(|_, holders| {
+            holders.retain(|&holder| only_holder.is_none_or(|only| only == holder));
+            !holders.is_empty()
+        });
+        let decisions = queue.create_decisions(candidates.keys().copied());
+        bodies.extend((decisions.submissions.iter()).filter_map(|id| candidates.remove_entry(id)));
+        let participant_count = base_count + bodies.len() as u32;
+        let mut shares: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (id, holders) in bodies {
+            let best = holders.into_iter().min_by_key(|&(node, rank)| {
                 // Each further holder costs the transfer of a sum, so a share is filled before another starts.
                 let length = shares.get(&node).map_or(0, Vec::len);
                 (rank, length / SHARE_STEP, length == 0)
             });
-            let Some((node, _)) = best else {
-                break;
-            };
-            shares.entry(node).or_default().push(attempt.id);
-            participant_count += 1;
+            let (node, _) = best.expect("each planned body has a holder");
+            shares.entry(node).or_default().push(id);
         }
         let required_count = match round.phase {
             Phase::Sealed => round.ledger.get_accepted_count(),
@@ -372,6 +418,7 @@ impl FoldScheduler {
             shares,
             weights,
             participant_count,
+            decisions,
             is_direct: self.has_holder_failed
                 || (round.phase != Phase::Open
                     && extra_bytes <= timeouts.compute_round_trip_bytes()),
@@ -393,6 +440,20 @@ impl FoldScheduler {
             .collect();
         sites.iter().nth(index.checked_rem(sites.len())?).copied()
     }
+}
+
+/// Lists the submissions of `queue` that a fold can add to `round`.
+fn list_foldable<'a>(
+    round: &'a Round,
+    queue: &'a AcceptanceQueue,
+) -> impl Iterator<Item = &'a Attempt> {
+    (queue.list_pending(round)).filter(|attempt| !attempt.holders.is_empty())
+}
+
+/// Returns whether `round` is closed, and each of its pending submissions waits only for a fold.
+fn is_verified(round: &Round, queue: &AcceptanceQueue) -> bool {
+    round.phase == Phase::Closed
+        && list_foldable(round, queue).count() == round.ledger.get_pending_count() as usize
 }
 
 impl RunningFold {

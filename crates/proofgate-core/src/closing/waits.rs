@@ -44,7 +44,7 @@ pub enum RoundWait {
         /// The nodes that hold its body.
         holders: Vec<Principal>,
     },
-    /// The latest accepted updates are being added to the durable sum.
+    /// The latest verified updates are being added to the durable sum.
     Sum {
         /// The nodes that hold them.
         holders: Vec<Principal>,
@@ -85,7 +85,7 @@ pub enum RoundAlarm {
         /// The sum of the extensions.
         extension_ms: u64,
     },
-    /// No reachable node holds accepted bodies that are not yet in the durable sum.
+    /// No reachable node holds bodies that were stored and are not yet in the durable sum.
     BodiesLost {
         /// The bank of one of them.
         first_bank: BankId,
@@ -242,7 +242,7 @@ impl fmt::Display for RoundAlarm {
                 lost_count,
             } => write!(
                 formatter,
-                "no reachable node holds {lost_count} accepted bodies, among them that of bank {first_bank}"
+                "no reachable node holds {lost_count} stored bodies, among them that of bank {first_bank}"
             ),
             Self::UploadsSilent { node, silent_count } => write!(
                 formatter,

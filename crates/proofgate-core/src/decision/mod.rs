@@ -3,7 +3,9 @@
 //!
 //! The node that a bank uploads to gathers that evidence, and proposes a [`SubmissionBatch`]. A stored
 //! body that this leaves undecided goes to the leader's [`LeaseQueue`], which handles every failure.
+//! The leader logs refusals at once. Acceptances wait in its [`AcceptanceQueue`] for a fold.
 
+mod acceptance_queue;
 mod batch;
 mod batch_budget;
 mod claims;
@@ -14,6 +16,7 @@ mod verifier_sites;
 
 use std::sync::Arc;
 
+pub use acceptance_queue::AcceptanceQueue;
 pub use batch::{MAX_BATCH_BYTES, StoredBody, SubmissionBatch};
 pub use batch_budget::{BASE_BUDGET_BYTES, BUDGET_BYTES_PER_BANK, BatchBudget};
 pub use claims::{ClaimRequest, ClaimTally, MAX_CLAIM_SUBMISSIONS};

@@ -29,7 +29,7 @@ impl Round {
     }
 
     /// Lists the submissions whose bodies the round needs: the pending ones, and the accepted ones
-    /// that are not yet folded.
+    /// that are not yet folded. Those are in a round that release 0.3 or an earlier one has begun.
     pub fn list_needed_bodies(&self) -> impl Iterator<Item = &Attempt> {
         let attempts = (self.ledger.banks.values()).flat_map(|record| &record.attempts);
         let pending = attempts

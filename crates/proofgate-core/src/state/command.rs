@@ -44,7 +44,7 @@ pub enum Command {
     Round(u64, RoundCommand),
     /// A newcomer to the committee has caught up.
     ReportReady(Signed<super::Readiness>),
-    /// Reports on bodies, and the decisions on them. The acceptances among them are signed together.
+    /// Reports on bodies, and the decisions on them. Only leaders up to release 0.3 log acceptances this way.
     Batch(SubmissionBatch),
     /// This newcomer no longer answers the leader. It joins only after another [`Self::ReportReady`].
     WithdrawReadiness(CoordinatorId),
@@ -70,7 +70,7 @@ pub enum RoundCommand {
     Deadline,
     /// Ends the wait for these bodies of a closed round.
     ExpireBodies(ExpiredBodies),
-    /// The leader's decisions on submissions that it has leased. The acceptances among them are signed together.
+    /// The leader's decisions on submissions that it has leased. Only leaders up to release 0.3 log acceptances this way.
     Decide(Decisions),
     /// Records a durable sum of the first acceptances, unless a later one is recorded.
     Fold(Fold),
@@ -84,6 +84,13 @@ pub enum RoundCommand {
     },
     /// The certificate of the next model, which a majority has signed outside the log.
     Publish(Box<Endorsed<Certificate>>),
+    /// Accepts all of these submissions and records their fold, or changes nothing. They are signed together.
+    Accept {
+        /// The submissions, each of another bank, and their evidence.
+        decisions: Decisions,
+        /// The durable sum of the earlier acceptances and of these.
+        fold: Fold,
+    },
 }
 
 /// The sum of the masked updates of a round's first acceptances, durable on a majority of coordinators.
@@ -117,8 +124,8 @@ impl Statement for Readiness {
 }
 
 impl SubmissionBatch {
-    /// Moves the batches among `commands` behind the headers that they need, and joins them. The
-    /// acceptances of an entry then share one Merkle root, and one signature per coordinator.
+    /// Moves the batches among `commands` behind the headers that they need, and joins them, so that
+    /// the entry holds each statement once.
     ///
     /// More evidence never undoes a decision, so the result is valid if each batch was.
     pub fn merge_commands(commands: impl IntoIterator<Item = Command>) -> Vec<Command> {

@@ -63,18 +63,6 @@ impl ClusterState {
         subjects
     }
 
-    /// Returns whether the leader should collect the signatures on `subject` now. A batch waits until its
-    /// updates are in a sum on a majority, so that its receipts survive the loss of every body.
-    pub fn is_due_for_signing(&self, subject: Subject) -> bool {
-        let (Subject::Batch(_, index), Some(round)) = (subject, &self.round) else {
-            return true;
-        };
-        let last_leaf = (round.ledger.get_batch(index)).and_then(|(_, leaves)| leaves.last());
-        let last = last_leaf.and_then(|leaf| round.ledger.find_accepted(leaf.bank));
-        // A seal sets no fold, and no round is certified before all of its batches are signed.
-        !round.is_deciding() || last.is_some_and(|attempt| round.is_folded(attempt))
-    }
-
     /// Lists the statements that lack a majority and the signature of `coordinator`, if it is a member.
     pub fn list_unsigned(&self, coordinator: CoordinatorId) -> Vec<Subject> {
         let is_member = self

@@ -35,9 +35,10 @@ impl ClusterState {
                     verify_bank(commitment, bank)
                 })
             }
-            Command::Round(number, RoundCommand::Decide(decisions)) => {
-                self.check_decisions(*number, &decisions.submissions, &decisions.evidence)
-            }
+            Command::Round(
+                number,
+                RoundCommand::Decide(decisions) | RoundCommand::Accept { decisions, .. },
+            ) => self.check_decisions(*number, &decisions.submissions, &decisions.evidence),
             Command::Batch(batch) => {
                 for reports in &batch.reports {
                     check_size(reports, MAX_STATEMENT_BYTES)?;

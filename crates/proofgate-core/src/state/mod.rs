@@ -143,6 +143,9 @@ impl ClusterState {
             Command::Round(number, RoundCommand::Decide(decisions)) => {
                 self.apply_decisions(number, decisions, changes)
             }
+            Command::Round(number, RoundCommand::Accept { decisions, fold }) => {
+                self.accept_folded(number, decisions, fold, changes)
+            }
             Command::ReportBodies(reports) => self.apply_body_reports(&reports, changes),
             Command::Batch(batch) => self.apply_batch(batch, changes),
             Command::Round(number, command) => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 
-use super::{Changes, ClusterState, Round, evidence::verify_bank};
+use super::{AttemptStatus, Changes, ClusterState, Fold, Round, evidence::verify_bank};
 use crate::{
     NodeRegistry, Refusal, Statement, SubmissionId, Violation,
     decision::{DecisionContext, Decisions, Evidence, SubmissionBatch},
@@ -77,6 +77,43 @@ impl ClusterState {
         let outcomes = decided.chain(unverifiable).collect();
         let round = self.round.as_mut().expect("the round is deciding");
         (round.ledger).decide(&round.announcement.statement, outcomes, decisions, changes);
+    }
+
+    /// Applies [`RoundCommand::Accept`](super::RoundCommand::Accept). `fold` is the sum of exactly the accepted
+    /// set, so nothing changes if a submission was refused, or its evidence revoked, while `fold` was computed.
+    pub(super) fn accept_folded(
+        &mut self,
+        number: u64,
+        decisions: Decisions,
+        fold: Fold,
+        changes: &mut Changes,
+    ) {
+        let is_deciding = |round: &&Round| round.get_number() == number && round.is_deciding();
+        let Some(round) = self.round.as_ref().filter(is_deciding) else {
+            return;
+        };
+        let (ledger, context) = (&round.ledger, round.to_decision_context(&self.registry));
+        let verified = context
+            .verify_evidence(&decisions.evidence, |node| self.roster.is_revoked(node))
+            .expect("apply checks each command");
+        let is_acceptable = |&id: &SubmissionId| {
+            (ledger.find_attempt(id)).is_some_and(|it| it.status == AttemptStatus::Pending)
+                && verified.decide(id, context.site_count) == Some(Ok(()))
+        };
+        let submissions = &decisions.submissions;
+        // The accepted set only grows, so an equal count means that the fold began with the same set.
+        let is_applicable = ledger.get_accepted_count() as usize + submissions.len()
+            == fold.participant_count as usize
+            && decisions.unverifiable.is_empty()
+            && submissions.iter().map(|id| id.bank).all_unique()
+            && submissions.iter().all(is_acceptable);
+        if !is_applicable {
+            return;
+        }
+        let outcomes = submissions.iter().map(|&id| (id, Ok(()))).collect();
+        let round = self.round.as_mut().expect("the round is deciding");
+        (round.ledger).decide(&round.announcement.statement, outcomes, decisions, changes);
+        round.record_fold(fold);
     }
 
     /// Checks, from signed data alone, that two sites accepted each submission in a batch of the

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use proofgate_core::{closing::*, state::*, timeouts::*, *};
+use proofgate_core::{closing::*, decision::*, state::*, timeouts::*, *};
 
 use crate::{
     assert_matches,
     closing::start_cluster,
-    support::{cluster::*, driver::*, *},
+    support::{cluster::*, driver::*, proofs::*, *},
 };
 
 /// A round of 20 s with two acceptances, whose bodies are on ingest nodes 1 and 2.
@@ -15,6 +15,7 @@ struct Scenario {
     cluster: Cluster,
     leader: TestLeader,
     scheduler: FoldScheduler,
+    queue: AcceptanceQueue,
     audit_failure_count: Option<usize>,
     is_committing: bool,
 }
@@ -26,6 +27,7 @@ impl Scenario {
             leader: TestLeader::new(&cluster),
             cluster,
             scheduler: FoldScheduler::default(),
+            queue: AcceptanceQueue::default(),
             audit_failure_count: None,
             is_committing: false,
         }
@@ -37,13 +39,19 @@ impl Scenario {
             let inputs = FoldInputs {
                 health: &self.leader.health,
                 registry: &self.cluster.state.registry,
+                queue: &self.queue,
                 classes: &self.cluster.state.derive_current_classes(),
                 audit_failure_count: self.audit_failure_count,
                 is_committing: self.is_committing,
             };
             let (round, now) = (self.cluster.get_round(), self.leader.now);
             match self.scheduler.step(round, inputs, result.take(), now) {
-                FoldAction::Commit(command) => _ = self.cluster.apply_to_round(command),
+                FoldAction::Commit(command) => {
+                    if let RoundCommand::Accept { decisions, .. } = &command {
+                        self.queue.remove_submissions(&decisions.submissions);
+                    }
+                    self.cluster.apply_to_round(command);
+                }
                 action => return action,
             }
         }
@@ -64,6 +72,33 @@ impl Scenario {
             FoldAction::Start(plan) => plan,
             action => panic!("expected a fold, found {action:?}"),
         }
+    }
+
+    /// Stores the body of `bank` on the ingest nodes `holders`, and queues its acceptance.
+    fn verify_body(&mut self, bank: u32, variant: u8, holders: [u32; 2]) -> SubmissionId {
+        let (proof, submission) = self.cluster.prepare(bank, ProofKind::Valid(variant.into()));
+        self.cluster.submit(&submission);
+        for node in holders {
+            (self.cluster).report_body(node, &submission, BodyReport::Stored);
+        }
+        let id = get_id(&submission);
+        let decisions = create_decisions(&self.cluster.state, &[(proof, id)]);
+        let mut command = Command::Round(1, RoundCommand::Decide(decisions));
+        (self.queue).defer_acceptances(&self.cluster.state, &mut command);
+        self.cluster.apply(command);
+        assert_eq!(self.get_status(id), AttemptStatus::Pending);
+        id
+    }
+
+    fn get_status(&self, id: SubmissionId) -> AttemptStatus {
+        let attempt = self.cluster.get_round().ledger.find_attempt(id);
+        attempt.unwrap().status.clone()
+    }
+
+    /// Returns the numbers of accepted and of folded updates.
+    fn get_counts(&self) -> (u32, u32) {
+        let round = self.cluster.get_round();
+        (round.ledger.get_accepted_count(), round.get_folded_count())
     }
 
     fn complete_fold(&mut self, name: &str) -> BlobRef {
@@ -225,5 +260,115 @@ fn fold_is_ignored_if_it_is_older_or_exceeds_the_accepted_set() {
             masked_sum: create_blob(&participant_count),
         }));
         assert_eq!(cluster.get_round().get_folded_count(), expected);
+    }
+}
+
+#[test]
+fn lost_body_blocks_no_other_acceptance_and_is_refused_alone() {
+    let mut scenario = Scenario::start();
+    scenario.start_fold();
+    let first = scenario.complete_fold("first");
+    let lost = scenario.verify_body(2, 0, [1, 2]);
+    let kept = scenario.verify_body(3, 0, [2, 3]);
+    for id in 1..=2 {
+        scenario.leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT;
+    }
+    assert_eq!(scenario.start_fold(), (Some(first), vec![get_ingest(3)], 1));
+    assert_eq!(scenario.get_counts(), (2, 2));
+    let second = scenario.complete_fold("second");
+    assert_matches!(scenario.get_status(kept), AttemptStatus::Accepted { .. });
+    assert_eq!(scenario.get_counts(), (3, 3));
+
+    scenario.leader.run_for(&mut scenario.cluster, 40_000);
+    let AttemptStatus::Refused(refusal) = scenario.get_status(lost) else {
+        panic!("the lost body is not refused");
+    };
+    assert_eq!(refusal.get_reason(), "body_missing");
+    scenario.step(None);
+    let round = scenario.cluster.get_round();
+    assert_eq!(
+        (round.masked_sum, &round.abort_request),
+        (Some(second), &None)
+    );
+}
+
+#[test]
+fn silent_holders_are_tried_one_at_a_time() {
+    let mut scenario = Scenario::start();
+    scenario.start_fold();
+    scenario.complete_fold("first");
+    scenario.verify_body(2, 0, [1, 2]);
+    let reachable = scenario.verify_body(3, 0, [2, 3]);
+    for id in 1..=3 {
+        scenario.leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT;
+    }
+    for (holder, body_count) in [(1, 1), (2, 2)] {
+        let (_, holders, count) = scenario.start_fold();
+        assert_eq!((holders, count), (vec![get_ingest(holder)], body_count));
+        scenario.step(Some(Err(FoldError::Holder(get_ingest(holder)))));
+    }
+    assert_eq!(scenario.wait_for_plan().decisions.submissions, [reachable]);
+}
+
+#[test]
+fn fold_is_discarded_if_one_of_its_banks_is_revoked_meanwhile() {
+    let mut scenario = Scenario::start();
+    scenario.start_fold();
+    let first = scenario.complete_fold("first");
+    let [revoked, kept] = [2, 3].map(|bank| scenario.verify_body(bank, 0, [1, 2]));
+    let plan = scenario.wait_for_plan();
+    (scenario.cluster).operate(Operation::Revoke(revoked.bank.into()));
+    scenario.complete_fold("with the revoked bank");
+    // The command may also have been on its way already.
+    scenario.cluster.apply_to_round(RoundCommand::Accept {
+        decisions: plan.decisions,
+        fold: Fold {
+            participant_count: plan.participant_count,
+            masked_sum: create_blob(&"with the revoked bank"),
+        },
+    });
+    assert_eq!(scenario.get_counts(), (2, 2));
+    let plan = scenario.wait_for_plan();
+    assert_eq!(
+        (plan.base, plan.decisions.submissions),
+        (Some(first), vec![kept])
+    );
+}
+
+#[test]
+fn fold_takes_one_submission_per_bank() {
+    let mut scenario = Scenario::start();
+    for variant in 0..2 {
+        scenario.verify_body(2, variant, [1, 2]);
+    }
+    assert_eq!(scenario.start_fold(), (None, vec![get_ingest(1)], 3));
+    scenario.complete_fold("sum");
+    assert_eq!(scenario.get_counts(), (3, 3));
+    assert_eq!(scenario.cluster.get_round().ledger.get_pending_count(), 0);
+}
+
+#[test]
+fn acceptance_is_ignored_unless_its_fold_extends_the_accepted_set() {
+    let mut scenario = Scenario::start();
+    let id = scenario.verify_body(2, 0, [1, 2]);
+    let decisions = scenario.wait_for_plan().decisions;
+    for (submissions, participant_count, expected) in [
+        (vec![id], 2, (2, 0)),
+        (vec![id], 4, (2, 0)),
+        (vec![id, id], 4, (2, 0)),
+        (vec![id], 3, (3, 3)),
+        (vec![id], 4, (3, 3)),
+    ] {
+        scenario.cluster.apply_to_round(RoundCommand::Accept {
+            decisions: Decisions {
+                submissions,
+                ..decisions.clone()
+            },
+            fold: Fold {
+                participant_count,
+                masked_sum: create_blob(&participant_count),
+            },
+        });
+        assert_eq!(scenario.get_counts(), expected);
     }
 }

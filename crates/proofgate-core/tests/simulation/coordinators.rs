@@ -14,6 +14,8 @@ use crate::{
 
 /// The probability per step that a task proposes what its replica still lacks.
 const RETRY_PROBABILITY: f64 = 0.6;
+/// The probability that a leader acts as release 0.3, whose rounds a later leader must be able to end.
+const RELEASE_0_3_PROBABILITY: f64 = 0.2;
 
 pub struct Replica {
     pub id: CoordinatorId,
@@ -52,6 +54,9 @@ pub struct Leader {
     stored_cursor: usize,
     /// Proposed until their submissions are no longer pending.
     pub agreements: Vec<Agreement>,
+    pub acceptances: AcceptanceQueue,
+    /// Whether it logs acceptances before their fold.
+    is_release_0_3: bool,
     driver: RoundDriver,
     folds: Folds,
     paused_until_ms: u64,
@@ -213,6 +218,8 @@ impl World {
                     queue: LeaseQueue::new(MIN_VERDICT_SITES, CRASH_QUORUM),
                     stored_cursor: 0,
                     agreements: Vec::new(),
+                    acceptances: AcceptanceQueue::default(),
+                    is_release_0_3: self.rng.random_bool(RELEASE_0_3_PROBABILITY),
                     driver: RoundDriver::new(Duration::ZERO),
                     folds: Folds::default(),
                     paused_until_ms: 0,
@@ -225,6 +232,23 @@ impl World {
         }
         if self.now_ms >= leader.paused_until_ms {
             self.run_leader_tasks(&mut leader);
+        }
+        self.leader = Some(leader);
+    }
+
+    /// Commits `command`, which has reached the leader.
+    pub fn commit_proposal(&mut self, mut command: Command) {
+        let mut leader = self.leader.take().expect("only a leader gets proposals");
+        match (leader.is_release_0_3, &self.head.round) {
+            (true, Some(round)) => self.unfolded_round = round.get_number(),
+            _ => (leader.acceptances).defer_acceptances(&self.head, &mut command),
+        }
+        self.commit(Entry::Command(command.clone()));
+        if let Command::Round(number, RoundCommand::Accept { decisions, .. }) = command {
+            (leader.acceptances).remove_submissions(&decisions.submissions);
+            for id in (decisions.submissions.into_iter()).filter(|_| number == leader.round) {
+                leader.queue.push(id);
+            }
         }
         self.leader = Some(leader);
     }
@@ -251,6 +275,7 @@ impl World {
                 .ledger
                 .find_attempt(id)
                 .is_some_and(|attempt| attempt.status == AttemptStatus::Pending)
+                && !leader.acceptances.contains(id)
         };
         let stored = round.ledger.get_stored();
         stored[leader.stored_cursor..]
@@ -298,7 +323,7 @@ impl World {
                 (node.is_overloaded, node.is_backlogged) = self.rng.random();
             }
         }
-        self.step_folds(&mut leader.folds, round, &health);
+        self.step_folds(&mut leader.folds, &leader.acceptances, round, &health);
         let (now, mut event) = (Duration::from_millis(self.now_ms), DriverEvent::Resumed);
         while let Some(round) = &self.head.round
             && round.get_number() == leader.round

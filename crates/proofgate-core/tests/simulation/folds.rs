@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use proofgate_core::{closing::*, state::*, *};
+use proofgate_core::{closing::*, decision::AcceptanceQueue, state::*, *};
 use proofgate_proof::MaskedSum;
 use rand::RngExt;
 
@@ -21,12 +21,19 @@ pub struct Folds {
 }
 
 impl World {
-    pub fn step_folds(&mut self, folds: &mut Folds, round: &Round, health: &ClusterHealth) {
+    pub fn step_folds(
+        &mut self,
+        folds: &mut Folds,
+        queue: &AcceptanceQueue,
+        round: &Round,
+        health: &ClusterHealth,
+    ) {
         let has_ended = self.rng.random_bool(END_PROBABILITY);
         let ended = folds.running.take_if(|_| has_ended);
         let result = ended.map(|plan| self.compute_fold(round, &plan));
         let inputs = FoldInputs {
             health,
+            queue,
             registry: &self.head.registry,
             classes: &self.head.derive_current_classes(),
             audit_failure_count: None,

@@ -345,6 +345,10 @@ impl World {
                     round.ledger.list_accepted(0).any(is_disconnected),
                     "justified_abort: every bank would upload again"
                 );
+                assert_eq!(
+                    number, self.unfolded_round,
+                    "justified_abort: every acceptance is folded"
+                );
                 "aborted with lost data"
             }
             RoundResult::Aborted(AbortReason::TooFewParticipants { .. }) => {
@@ -390,6 +394,8 @@ impl World {
                     RoundCommand::Tick(tick) if tick.elapsed_ms > MAX_TICK_MS => "tick gap",
                     RoundCommand::Deadline if self.head == *previous => "deadline ignored",
                     RoundCommand::Decide(_) if self.head == *previous => "decision repeated",
+                    RoundCommand::Accept { .. } if self.head == *previous => "acceptance ignored",
+                    RoundCommand::Accept { .. } => "accepted with a fold",
                     RoundCommand::Seal { .. } if phase == Some(Phase::Sealed) => "seal repeated",
                     _ => return,
                 }

@@ -62,6 +62,8 @@ const REQUIRED_EVENTS: &[&str] = &[
     "decision repeated",
     "command of an earlier round",
     "seal repeated",
+    "accepted with a fold",
+    "acceptance ignored",
     "fold replaced",
     "holder of a fold failed",
     "base of a fold missing",

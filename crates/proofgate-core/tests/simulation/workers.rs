@@ -264,7 +264,8 @@ impl World {
             .filter(|round| round.get_number() == leader.round);
         let find_pending = |submission| {
             let attempt = round?.ledger.find_attempt(submission)?;
-            (attempt.status == AttemptStatus::Pending).then_some(attempt)
+            (attempt.status == AttemptStatus::Pending && !leader.acceptances.contains(submission))
+                .then_some(attempt)
         };
         let list_holders = |submission| {
             let holders = find_pending(submission)

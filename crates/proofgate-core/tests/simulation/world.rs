@@ -78,6 +78,8 @@ pub struct World {
     pub requested_round: u64,
     pub operation_count: usize,
     pub oracle: Oracle,
+    /// The latest round in which a leader has acted as release 0.3, and logged acceptances before their fold.
+    pub unfolded_round: u64,
     events: BTreeMap<String, u32>,
 }
 
@@ -109,6 +111,7 @@ impl World {
             requested_round: 0,
             operation_count: 0,
             oracle: Oracle::new(&consortium),
+            unfolded_round: 0,
             events: BTreeMap::new(),
         }
     }
@@ -176,7 +179,7 @@ impl World {
             for message in arrived.remove() {
                 match message {
                     _ if self.leader.is_none() => {}
-                    Message::Propose(command) => self.commit(Entry::Command(command)),
+                    Message::Propose(command) => self.commit_proposal(command),
                     Message::Verdict {
                         round,
                         verdicts,

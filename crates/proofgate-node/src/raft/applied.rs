@@ -305,7 +305,10 @@ fn is_ledger_only(command: &Command) -> bool {
         | Command::Batch(_) => true,
         Command::Round(_, command) => matches!(
             command,
-            RoundCommand::Tick(_) | RoundCommand::Decide(_) | RoundCommand::Fold(_)
+            RoundCommand::Tick(_)
+                | RoundCommand::Decide(_)
+                | RoundCommand::Fold(_)
+                | RoundCommand::Accept { .. }
         ),
         Command::Endorse { signatures, .. } => signatures
             .iter()

@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    decision::SubmissionBatch,
+    decision::{AcceptanceQueue, SubmissionBatch},
     encoding::count_bytes,
     state::{Command, Phase},
     timeouts::{BATCH_INTERVAL, compute_entry_interval},
@@ -23,7 +23,20 @@ pub(super) const MAX_ENTRY_BYTES: usize = 2 << 20;
 /// Gives the log index of a proposal, if this coordinator leads.
 pub(super) type EntryQueue = Batcher<Vec<Command>, u64>;
 
-pub(super) fn start_entry_queue(raft: Raft, applied: Arc<AppliedState>) -> EntryQueue {
+/// Starts the queue. Every decision passes through it, and it moves the acceptances among them to `acceptances`.
+pub(super) fn start_entry_queue(
+    raft: Raft,
+    applied: Arc<AppliedState>,
+    acceptances: Arc<Mutex<AcceptanceQueue>>,
+) -> EntryQueue {
+    let state = applied.clone();
+    let defer_acceptances = move |mut command| {
+        if matches!(command, Command::Batch(_) | Command::Round(..)) {
+            let state = state.read();
+            acceptances.lock().defer_acceptances(&state, &mut command);
+        }
+        command
+    };
     let commit_duration = Arc::<Mutex<Duration>>::default();
     let latest_duration = commit_duration.clone();
     // After the deadline, every bank waits for the last entries.
@@ -32,7 +45,8 @@ pub(super) fn start_entry_queue(raft: Raft, applied: Arc<AppliedState>) -> Entry
         _ => BATCH_INTERVAL / 2,
     };
     let commit = move |proposals: Vec<Vec<_>>| {
-        let commands = SubmissionBatch::merge_commands(proposals.into_iter().flatten());
+        let commands = proposals.into_iter().flatten().map(&defer_acceptances);
+        let commands = SubmissionBatch::merge_commands(commands);
         let (raft, commit_duration) = (raft.clone(), commit_duration.clone());
         async move {
             let (mut log_index, start) = (0, Instant::now());

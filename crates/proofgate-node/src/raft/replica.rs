@@ -6,7 +6,7 @@ use anyhow::bail;
 use openraft::async_runtime::WatchReceiver;
 use proofgate_core::{
     Principal,
-    decision::BatchBudget,
+    decision::{AcceptanceQueue, BatchBudget},
     state::{ClusterState, Command},
     timeouts::{BATCH_INTERVAL, READ_INTERVAL, TICK_INTERVAL},
 };
@@ -49,6 +49,8 @@ pub(crate) struct Replica {
     /// The bytes of each ingest role's batches that are on their way into the log.
     pub proposed_bytes: PeerLimiter,
     pub batch_budget: parking_lot::Mutex<BatchBudget>,
+    /// The acceptances that this coordinator has withheld from the log as its leader. No other lock is taken under this one.
+    pub acceptances: Arc<parking_lot::Mutex<AcceptanceQueue>>,
     pub(super) network: Network,
     pub(super) resignation: parking_lot::Mutex<Option<Resignation>>,
     entries: Arc<EntryQueue>,
@@ -99,7 +101,12 @@ impl Replica {
             applied: applied.clone(),
         });
         let read_forwarder = forwarder.clone();
-        let entries = Arc::new(start_entry_queue(raft.clone(), applied.clone()));
+        let acceptances = Arc::<parking_lot::Mutex<_>>::default();
+        let entries = Arc::new(start_entry_queue(
+            raft.clone(),
+            applied.clone(),
+            acceptances.clone(),
+        ));
         let own_entries = entries.clone();
         let forward = move |proposals: Vec<Vec<_>>| {
             let (request, entries) = (Propose(proposals.concat()), own_entries.clone());
@@ -122,6 +129,7 @@ impl Replica {
             appends: tokio::sync::watch::Sender::new(()),
             proposed_bytes: PeerLimiter::new(MAX_ENTRY_BYTES),
             batch_budget: parking_lot::Mutex::default(),
+            acceptances,
             network,
             resignation: parking_lot::Mutex::default(),
             entries,

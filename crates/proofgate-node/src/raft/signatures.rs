@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use proofgate_core::state::Command;
+use proofgate_core::state::{Command, RoundCommand};
 
 use super::AppliedState;
 use crate::node::run_blocking;
@@ -19,7 +19,10 @@ pub(super) async fn memoize_signatures(applied: &Arc<AppliedState>, commands: &[
     let is_per_submission = |command: &&Command| {
         matches!(
             command,
-            Command::Commit(_) | Command::Submit { .. } | Command::Batch(_)
+            Command::Commit(_)
+                | Command::Submit { .. }
+                | Command::Batch(_)
+                | Command::Round(_, RoundCommand::Accept { .. })
         )
     };
     let commands: Vec<_> = commands.iter().filter(is_per_submission).collect();

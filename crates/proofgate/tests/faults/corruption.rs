@@ -71,10 +71,10 @@ async fn corrupt_body_gets_no_verdict() {
 }
 
 #[tokio::test]
-async fn corrupt_accepted_body_is_not_summed() {
+async fn corrupt_verified_body_is_not_summed() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
-    let honest = round.accept_unfolded().await;
+    let honest = round.verify_unfolded().await;
     let holder = corrupt_bodies(&cluster, &honest);
     let mut others = cluster.list_coordinators();
     others.retain(|&node| node != holder);

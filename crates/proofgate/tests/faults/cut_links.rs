@@ -128,7 +128,7 @@ define_tests! {
 async fn run_without_calls_of_a_follower(can_call_leader: bool) {
     let cluster = start_cluster(Setup::new(4, 0)).await;
     let round = cluster.open_round().await;
-    let honest = round.accept_unfolded().await;
+    let honest = round.verify_unfolded().await;
     let coordinators = cluster.list_leader_first().await;
     let mut callees = cluster.list_all_nodes();
     callees.retain(|&node| !can_call_leader || node != coordinators[0]);
@@ -251,7 +251,7 @@ define_tests! {
 async fn fold_without_uploads(fault: HolderFault) {
     let cluster = start_cluster(Setup::new(4, 3)).await;
     let round = cluster.open_round().await;
-    let honest = round.accept_unfolded().await;
+    let honest = round.verify_unfolded().await;
     let (leader, holders) = (
         cluster.wait_for_leader().await,
         cluster.nodes.list_nodes(Role::Ingest),
@@ -282,7 +282,7 @@ async fn fold_without_uploads(fault: HolderFault) {
 async fn banks_upload_again_if_their_holders_send_heartbeats_but_no_sums() {
     let cluster = Cluster::start(Setup::new(4, 3)).await;
     let round = cluster.open_round().await;
-    let honest = round.accept_unfolded().await;
+    let honest = round.verify_unfolded().await;
     cluster.arm_failpoint("ingest", "sum_requested", "fail");
     cluster.disarm_failpoint(ANY_NODE, "fold");
     round.expect_receipts(&honest).await;

@@ -49,7 +49,7 @@ async fn later_bodies_are_added_to_a_fold_whose_holders_are_gone() {
 async fn loss_of_unfolded_bodies_raises_an_alarm_and_ends_the_round() {
     let cluster = Cluster::start(Setup::new(3, 3)).await;
     let round = cluster.open_round().await;
-    round.accept_unfolded().await;
+    round.verify_unfolded().await;
     cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Ingest));
     cluster.disarm_failpoint(ANY_NODE, "fold");
     cluster.release_clock();
@@ -60,9 +60,10 @@ async fn loss_of_unfolded_bodies_raises_an_alarm_and_ends_the_round() {
         })
         .await;
     cluster.wait_for_alarm("bodies_lost", None).await;
-    assert_eq!(
-        round.expect_abort().await,
-        AbortReason::DataLost { lost_count: 6 }
+    let reason = round.expect_abort().await;
+    assert!(
+        matches!(reason, AbortReason::TooFewParticipants { accepted: 0, .. }),
+        "{reason:?}"
     );
     cluster.hold_clock();
     cluster.run_round().await;
@@ -123,9 +124,7 @@ async fn site_of_the_leader_is_lost_with_unfolded_bodies_and_stays_down() {
     let honest = round.prove_honest();
     round.expect_receipts(&honest[..2]).await;
     wait_for_fold(&cluster, 2).await;
-    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
-    round.store_bodies(&honest[2..4]).await;
-    round.wait_for_acceptances(4).await;
+    round.verify_without_fold(&honest[2..4]).await;
     round.store_bodies(&honest[4..]).await;
     let site = topology.get_site(cluster.wait_for_leader().await);
     let mut nodes = cluster.list_all_nodes();
@@ -141,39 +140,34 @@ async fn site_of_the_leader_is_lost_with_unfolded_bodies_and_stays_down() {
     cluster.assert_no_exits();
 }
 
-define_tests! {
-    sum_that_one_coordinator_has_stored_survives_the_loss_of_every_body: share_only_sum(false);
-    sum_that_one_coordinator_has_stored_survives_its_restart: share_only_sum(true);
-}
-
-/// That coordinator has sealed the round and objects to its abort, so it must share the sum.
-async fn share_only_sum(is_restarted: bool) {
+/// No signer has sealed a set with these submissions, so the round can go on with other bodies.
+#[tokio::test]
+async fn fold_that_only_a_minority_has_stored_accepts_nothing() {
     let cluster = Cluster::start(Setup::new(4, 3)).await;
     let round = cluster.open_round().await;
-    let honest = round.accept_unfolded().await;
+    let honest = round.prove_honest();
+    round.expect_receipts(&honest[..3]).await;
+    round.verify_without_fold(&honest[3..5]).await;
+    round.send_header(&honest[5]).await;
     round.close().await;
     let mut others = cluster.list_leader_first().await;
     let holder = others.pop().unwrap();
-    cluster.arm_failpoint(holder, "sign_seal", "fail");
-    cluster.arm_failpoint(holder, "sign_abort_vote", "fail");
+    cluster.arm_failpoint(holder, "fold_stored", "fail");
     for &other in &others {
         cluster.arm_failpoint(other, "blob_write", "fail");
     }
     cluster.disarm_failpoint(ANY_NODE, "fold");
-    cluster.wait_for_failpoint(holder, "sign_seal").await;
-    cluster.arm_failpoint(ANY_NODE, "body_write", "fail");
+    cluster.wait_for_failpoint(holder, "fold_stored").await;
     cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Ingest));
-    if is_restarted {
-        cluster.nodes.restart_node(holder).unwrap();
-        cluster.wait_until_caught_up(holder).await;
-    }
-    cluster.release_clock();
-    cluster.wait_for_failpoint(holder, "sign_abort_vote").await;
+    cluster.nodes.restart_node(holder).unwrap();
+    cluster.wait_until_caught_up(holder).await;
     for &other in &others {
         cluster.disarm_failpoint(other, "blob_write");
     }
-    round.expect_receipts(&honest).await;
-    round.expect_publication().await;
+    // The accepted set has the size of an abandoned fold, and other members.
+    round.expect_receipts(&honest[4..]).await;
+    round.finish().await;
+    round.expect_refusal(&honest[3], "body_missing").await;
     cluster.assert_no_exits();
 }
 
@@ -191,13 +185,12 @@ async fn bank_that_is_revoked_after_its_acceptance_gets_the_receipt() {
         }
     }));
 
-    // No receipt is signed before its update is folded.
-    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    cluster.arm_failpoint(ANY_NODE, "sign_batch", "fail");
     let revoke = async {
         round.wait_for_acceptances(1).await;
         cluster.operate(Operation::Revoke(BankId(8).into())).await;
         run_with_timeout("the denial", denied.notified()).await;
-        cluster.disarm_failpoint(ANY_NODE, "fold");
+        cluster.disarm_failpoint(ANY_NODE, "sign_batch");
     };
     let submit = bank.submit(&training_round, vec![1_i16; 1_024]);
     let (accepted, ()) = tokio::join!(run_with_timeout("a receipt", submit), revoke);

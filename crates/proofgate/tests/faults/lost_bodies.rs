@@ -1,6 +1,6 @@
-//! Every copy of the accepted bodies is lost after the deadline, before any is folded.
+//! Every copy of the verified bodies is lost after the deadline, before any is folded.
 
-use proofgate_core::{AbortReason, Role};
+use proofgate_core::Role;
 
 use crate::support::{ANY_NODE, Cluster, Round, Setup, wait_until};
 
@@ -26,19 +26,18 @@ async fn close_and_delete_bodies(cluster: &Cluster, round: &Round<'_>) {
 async fn upload_again(setup: Setup) {
     let cluster = Cluster::start(setup).await;
     let round = cluster.open_round().await;
-    let honest = round.accept_unfolded().await;
+    let honest = round.verify_unfolded().await;
     close_and_delete_bodies(&cluster, &round).await;
     round.expect_receipts(&honest).await;
     round.expect_publication().await;
     cluster.assert_no_exits();
 }
 
-/// The signers seal every accepted update or none, so nothing is applied.
 #[tokio::test]
-async fn round_is_aborted_if_one_bank_is_gone() {
+async fn only_the_bank_that_is_gone_is_refused() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
-    let honest = round.accept_unfolded().await;
+    let honest = round.verify_unfolded().await;
     close_and_delete_bodies(&cluster, &round).await;
     let targets: Vec<_> = cluster
         .list_coordinators()
@@ -51,12 +50,9 @@ async fn round_is_aborted_if_one_bank_is_gone() {
         })
         .await;
     }
-    cluster.release_clock();
-    assert_eq!(
-        round.expect_abort().await,
-        AbortReason::DataLost { lost_count: 1 }
-    );
-    cluster.hold_clock();
+    round.expect_receipts(&honest[1..]).await;
+    round.finish().await;
+    round.expect_refusal(&honest[0], "body_missing").await;
     cluster.run_round().await;
     cluster.assert_no_exits();
 }

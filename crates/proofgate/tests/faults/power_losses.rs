@@ -57,10 +57,10 @@ async fn receipts_and_models_survive_a_power_loss() {
 }
 
 #[tokio::test]
-async fn accepted_bodies_survive_a_power_loss_before_their_fold() {
+async fn verified_bodies_survive_a_power_loss_before_their_fold() {
     let cluster = start_cluster(3).await;
     let round = cluster.open_round().await;
-    let honest = round.accept_unfolded().await;
+    let honest = round.verify_unfolded().await;
     cut_and_restore_power(&cluster);
     cluster.disarm_failpoint(ANY_NODE, "fold");
     cluster.release_clock();

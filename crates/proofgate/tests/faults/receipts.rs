@@ -1,9 +1,9 @@
-//! A receipt is signed only once its update needs no body, and no fold outlives its round.
+//! A submission is accepted only once its update needs no body, and no fold outlives its round.
 
 use std::{collections::BTreeSet, fs};
 
 use proofgate_client::SendOptions;
-use proofgate_core::{Outcome, Role, state::Operation};
+use proofgate_core::{BankId, Role, state::Operation};
 
 use crate::support::{ANY_NODE, Cluster, Setup, assert_stalls, wait_until};
 
@@ -21,12 +21,11 @@ async fn receipts_survive_the_immediate_loss_of_every_ingest_node() {
     cluster.assert_no_exits();
 }
 
-/// The round is certified only with every batch signed, although no fold covers them.
 #[tokio::test]
-async fn unfolded_acceptance_has_no_receipt_and_does_not_block_an_abort() {
+async fn unfolded_submission_has_no_receipt_and_does_not_block_an_abort() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
-    let honest = round.accept_unfolded().await;
+    let honest = round.verify_unfolded().await;
     let send = round.send_submission(&honest[0], SendOptions::default());
     assert_stalls("the receipt", send).await;
     let abort = Operation::Abort {
@@ -35,6 +34,7 @@ async fn unfolded_acceptance_has_no_receipt_and_does_not_block_an_abort() {
     };
     cluster.operate(abort).await;
     round.expect_abort().await;
+    round.expect_refusal(&honest[0], "round_aborted").await;
     cluster.disarm_failpoint(ANY_NODE, "fold");
     cluster.run_round().await;
     cluster.assert_no_exits();
@@ -42,33 +42,48 @@ async fn unfolded_acceptance_has_no_receipt_and_does_not_block_an_abort() {
 
 /// The bank has left without a receipt, and both holders of its body are lost.
 #[tokio::test]
-#[should_panic(
-    expected = "known issue: a body without a receipt has voided the receipts of others"
-)]
-async fn known_issue_lost_body_without_a_receipt_voids_no_receipt() {
+async fn lost_body_without_a_receipt_blocks_and_voids_no_receipt() {
     let cluster = Cluster::start(Setup::new(3, 3)).await;
     let round = cluster.open_round().await;
     let honest = round.prove_honest();
-    round.expect_receipts(&honest[1..]).await;
-    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
-    round.store_bodies(&honest[..1]).await;
-    round.wait_for_acceptances(6).await;
+    round.expect_receipts(&honest[1..4]).await;
+    round.verify_without_fold(&honest[..1]).await;
     cluster.kill_nodes(&cluster.nodes.list_nodes(Role::Ingest));
     cluster.disarm_failpoint(ANY_NODE, "fold");
-    cluster.release_clock();
-    let end = cluster.get_session(2).await_certificate(1, None, None);
-    let certificate = crate::support::run_with_timeout("the end", end)
-        .await
-        .unwrap()
-        .certificate;
-    let outcome = round
-        .send_submission(&honest[1], SendOptions::default())
-        .await;
-    assert!(matches!(outcome, Outcome::Accepted(_)), "{outcome:?}");
-    assert!(
-        certificate.statement.get_publication().is_some(),
-        "known issue: a body without a receipt has voided the receipts of others"
-    );
+    round.expect_receipts(&honest[4..]).await;
+    round.finish().await;
+    round.expect_refusal(&honest[0], "body_missing").await;
+    cluster.assert_no_exits();
+}
+
+/// The fold is durable, and holds an update that must not count.
+#[tokio::test]
+async fn bank_that_is_revoked_between_its_fold_and_its_acceptance_is_not_in_the_sum() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    let round = cluster.open_round().await;
+    let honest = round.verify_unfolded().await;
+    cluster.arm_failpoint(ANY_NODE, "accept", "fail");
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    cluster.wait_for_failpoint(ANY_NODE, "accept").await;
+    let revoked = BankId(honest[5].bank).into();
+    cluster.operate(Operation::Revoke(revoked)).await;
+    cluster.disarm_failpoint(ANY_NODE, "accept");
+    round.expect_receipts(&honest[..5]).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn submissions_are_verified_again_if_their_verifiers_are_revoked_before_the_fold() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    let round = cluster.open_round().await;
+    let honest = round.verify_unfolded().await;
+    for verifier in cluster.nodes.list_nodes(Role::Verifier) {
+        cluster.operate(Operation::Revoke(verifier)).await;
+    }
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    round.expect_receipts(&honest).await;
+    round.finish().await;
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use super::Leader;
 use crate::{failpoint, stage::trace_stage};
 
 const CONCURRENT_BATCHES: usize = 32;
-/// A batch has this many coordinates at most. It becomes one log entry and one signed Merkle root.
+/// A batch has this many coordinates at most. It becomes one log entry.
 const MAX_BATCH_COORDINATES: usize = 16 << 20;
 
 impl Leader {
@@ -83,7 +83,7 @@ impl Leader {
         trace_stage("decided", number, banks());
         failpoint::trigger("decisions_logged");
         coordinator.applied.inspect_round(number, |round| {
-            self.verification.requeue_pending(round, &submissions);
+            self.requeue_unverified(round, &submissions);
             let mut attempts = submissions
                 .iter()
                 .filter_map(|&id| round.ledger.find_attempt(id));

@@ -30,7 +30,7 @@ pub(super) async fn collect_signatures(coordinator: Arc<LocalCoordinator>) -> In
             let incomplete = state.list_incomplete().into_iter();
             let uncovered: BTreeSet<_> = incomplete
                 .map(|(subject, _)| subject)
-                .filter(|&subject| !covered.contains(&subject) && state.is_due_for_signing(subject))
+                .filter(|subject| !covered.contains(subject))
                 .collect();
             (!uncovered.is_empty()).then_some(uncovered)
         };

@@ -6,7 +6,6 @@ use parking_lot::Mutex;
 use proofgate_core::{
     MIN_VERDICT_SITES, Principal, Role, SubmissionId,
     decision::{Agreement, CrashQuorum, LeaseQueue},
-    state::{AttemptStatus, Round},
 };
 use tokio::{
     sync::{Notify, mpsc},
@@ -56,20 +55,6 @@ impl Verification {
             },
             receiver,
         )
-    }
-
-    /// Queues those of `submissions` that their decision has left pending, after a revocation.
-    pub fn requeue_pending(&self, round: &Round, submissions: &[SubmissionId]) {
-        let (number, queue) = &mut *self.queue.lock();
-        let attempts = submissions
-            .iter()
-            .filter_map(|&id| round.ledger.find_attempt(id));
-        attempts
-            .filter(|attempt| {
-                attempt.status == AttemptStatus::Pending && *number == round.get_number()
-            })
-            .for_each(|attempt| queue.push(attempt.id));
-        self.work_added.notify_waiters();
     }
 
     /// Lists the pending submissions whose lease has expired, each with its verifier.

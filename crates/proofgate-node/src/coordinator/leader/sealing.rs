@@ -1,4 +1,4 @@
-//! Drives the [`FoldScheduler`] of each round: it runs the folds, and commits them and the seal.
+//! Drives the [`FoldScheduler`] of each round: it runs the folds, and commits them, their acceptances and the seal.
 
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
@@ -36,6 +36,7 @@ impl Leader {
     async fn seal_round(&self, number: u64) {
         let (applied, origin) = (&self.coordinator.applied, Instant::now());
         let mut audit_failures = self.coordinator.audit_failures.clone();
+        let acceptances = &self.coordinator.replica.acceptances;
         let mut scheduler = FoldScheduler::default();
         let classes = applied.read().derive_current_classes();
         let (mut running, mut result) = (Box::pin(Fuse::terminated()), None);
@@ -47,15 +48,20 @@ impl Leader {
             let step = |round: &Round| {
                 let is_current =
                     (failures.round, failures.masked_sum) == (number, round.masked_sum);
+                let queue = acceptances.lock();
+                if queue.list_pending(round).count() == round.ledger.get_pending_count() as usize {
+                    failpoint::trigger("all_verified");
+                }
                 let inputs = FoldInputs {
                     health: &health,
                     registry: &registry,
+                    queue: &queue,
                     classes: &classes,
                     audit_failure_count: is_current.then_some(failures.count),
                     is_committing,
                 };
                 let action = scheduler.step(round, inputs, result.take(), origin.elapsed());
-                (action, FoldScheduler::get_trigger(round))
+                (action, FoldScheduler::get_trigger(round, &queue))
             };
             let Some((action, trigger)) = applied.inspect_round(number, step) else {
                 return;
@@ -64,7 +70,8 @@ impl Leader {
             let find_change = |state: &ClusterState| {
                 let round = state.round.as_ref();
                 let round = round.filter(|round| round.get_number() == number);
-                (round.map(FoldScheduler::get_trigger).as_ref() != Some(&trigger)).then_some(())
+                let current = round.map(|it| FoldScheduler::get_trigger(it, &acceptances.lock()));
+                (current.as_ref() != Some(&trigger)).then_some(())
             };
             match action {
                 FoldAction::Start(plan) => running.set(self.run_fold(number, plan).fuse()),
@@ -85,11 +92,21 @@ impl Leader {
             failpoint::wait_while_armed("seal").await;
             failpoint::trigger("sum_replicated");
         }
+        let submissions = match &command {
+            RoundCommand::Accept { decisions, .. } => {
+                failpoint::wait_while_armed("accept").await;
+                decisions.submissions.clone()
+            }
+            _ => Vec::new(),
+        };
         let commands = vec![Command::Round(number, command)];
         let replica = &self.coordinator.replica;
         if replica.commit_as_leader(commands).await.is_err() {
-            sleep(RETRY_DELAY).await;
+            return sleep(RETRY_DELAY).await;
         }
+        replica.acceptances.lock().remove_submissions(&submissions);
+        let requeue = |round: &Round| self.requeue_unverified(round, &submissions);
+        self.coordinator.applied.inspect_round(number, requeue);
     }
 
     async fn run_fold(&self, round: u64, plan: FoldPlan) -> Result<BlobRef, FoldError> {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
-    CoordinatorId,
+    CoordinatorId, SubmissionId,
     closing::RoundWait,
-    state::{Command, RoundCommand},
+    state::{Attempt, AttemptStatus, Command, Round, RoundCommand},
     timeouts::RETRY_DELAY,
 };
 use proofgate_transport::Status;
@@ -75,12 +75,36 @@ pub(super) struct Leader {
 }
 
 impl Leader {
+    /// Returns the attempt with `id` if it needs verdicts: it is pending, and does not wait for a fold.
+    pub(super) fn find_unverified<'a>(
+        &self,
+        round: &'a Round,
+        id: SubmissionId,
+    ) -> Option<&'a Attempt> {
+        let is_queued = self.coordinator.replica.acceptances.lock().contains(id);
+        (round.ledger.find_attempt(id))
+            .filter(|it| it.status == AttemptStatus::Pending && !is_queued)
+    }
+
+    /// Queues for verifiers those of `submissions` that their entry has left without a decision, after a revocation.
+    pub(super) fn requeue_unverified(&self, round: &Round, submissions: &[SubmissionId]) {
+        let (number, queue) = &mut *self.verification.queue.lock();
+        (submissions.iter())
+            .filter(|&&id| {
+                *number == round.get_number() && self.find_unverified(round, id).is_some()
+            })
+            .for_each(|&id| queue.push(id));
+        if queue.count_jobs() > 0 {
+            self.verification.work_added.notify_waiters();
+        }
+    }
+
     /// Commits `command` of round `number`, and retries until it has or the round has ended.
     pub(super) async fn commit_persistently(&self, number: u64, command: RoundCommand) {
         let coordinator = &self.coordinator;
         let commit = || {
             let commands = vec![Command::Round(number, command.clone())];
-            coordinator.replica.commit_as_leader(commands)
+            coordinator.replica.queue_as_leader(commands)
         };
         let is_in_progress = || coordinator.applied.inspect_round(number, |_| ()).is_some();
         while commit().await.is_err() && is_in_progress() {

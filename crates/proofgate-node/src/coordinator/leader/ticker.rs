@@ -66,7 +66,12 @@ impl Leader {
                 failpoint::wait_while_armed("tick").await;
             }
             let health = self.build_health();
-            let step = |round: &Round| driver.step(round, &health, event, origin.elapsed());
+            let step = |round: &Round| {
+                let queue = self.coordinator.replica.acceptances.lock();
+                driver.set_verified(queue.list_pending(round).map(|attempt| attempt.id));
+                drop(queue);
+                driver.step(round, &health, event, origin.elapsed())
+            };
             let Some(action) = self.coordinator.applied.inspect_round(number, step) else {
                 return;
             };

@@ -5,7 +5,7 @@ use std::{cell::RefCell, convert::Infallible, sync::Arc, time::Duration};
 use proofgate_core::{
     Body, Principal,
     decision::{LeaseRequest, VerifierId},
-    state::{AttemptStatus, ClusterState, Round},
+    state::{ClusterState, Round},
     timeouts::{VERIFIER_POLL_TIMEOUT, count_batch_submissions},
 };
 use proofgate_transport::{Peer, Status};
@@ -24,7 +24,7 @@ const MIN_LEASE_DURATION: Duration = Duration::from_millis(700);
 const MIN_VERIFY_RATE: f64 = 30e6;
 
 impl Leader {
-    /// Queues each pending submission when its body is stored.
+    /// Queues each unverified submission when its body is stored.
     pub(super) async fn queue_submissions(self: Arc<Self>) -> Infallible {
         let (mut number, mut cursor, mut revoked_count) = (0, 0, 0);
         let follow_state = |state: &ClusterState| -> Option<Infallible> {
@@ -48,11 +48,8 @@ impl Leader {
                     ),
                 );
             }
-            let attempts = stored[cursor..]
-                .iter()
-                .filter_map(|&id| round.ledger.find_attempt(id));
-            attempts
-                .filter(|attempt| attempt.status == AttemptStatus::Pending)
+            (stored[cursor..].iter())
+                .filter_map(|&id| self.find_unverified(round, id))
                 .for_each(|attempt| queue.1.push(attempt.id));
             if revoked.len() != revoked_count {
                 revoked
@@ -109,10 +106,7 @@ impl Leader {
             now,
             expiry,
         };
-        let find_pending = |id| {
-            (round.ledger.find_attempt(id))
-                .filter(|attempt| attempt.status == AttemptStatus::Pending)
-        };
+        let find_pending = |id| self.find_unverified(round, id);
         let settled = RefCell::new(Vec::new());
         let list_holders = |id| -> Vec<Principal> {
             let Some(attempt) = find_pending(id) else {

@@ -15,7 +15,7 @@ use proofgate_proto::bank::Progress;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::{
-    Cluster,
+    ANY_NODE, Cluster,
     cluster::{BANK_COUNT, COORDINATE_BOUND, DIMENSION},
     run_with_timeout, wait_until,
 };
@@ -235,13 +235,19 @@ impl Round<'_> {
         join_all(submissions.iter().map(store)).await;
     }
 
-    /// Has the honest banks accepted while the failpoint `fold` keeps them from their receipts.
-    pub async fn accept_unfolded(&self) -> Vec<Proven> {
+    /// Has the honest banks verified while the failpoint `fold` keeps them from their acceptances.
+    pub async fn verify_unfolded(&self) -> Vec<Proven> {
         let honest = self.prove_honest();
-        self.cluster.arm_failpoint(super::ANY_NODE, "fold", "fail");
-        self.store_bodies(&honest).await;
-        self.wait_for_acceptances(honest.len() as u32).await;
+        self.verify_without_fold(&honest).await;
         honest
+    }
+
+    /// Arms the failpoint `fold`, and waits until `submissions` are verified. It works once per cluster.
+    pub async fn verify_without_fold(&self, submissions: &[Proven]) {
+        self.cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+        self.store_bodies(submissions).await;
+        self.cluster.arm_failpoint(ANY_NODE, "all_verified", "fail");
+        (self.cluster.wait_for_failpoint(ANY_NODE, "all_verified")).await;
     }
 
     pub async fn wait_for_acceptances(&self, accepted_count: u32) {
