@@ -7,6 +7,6 @@ certificate.
 
 **Fix.** An empty file beside each fold names it, and is written concurrently with it.
 
-**Test.** `folds::sum_that_one_coordinator_has_stored_survives_its_restart`, `receipts::coordinator_that_restarts_*`.
+**Test.** `receipts::coordinator_that_restarts_*`. No coordinator offers its sum any more, since it [seals only what the log has folded](receipt-before-fold.md).
 
 **Cost.** One more sync of a directory per fold.

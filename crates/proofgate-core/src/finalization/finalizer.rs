@@ -13,7 +13,7 @@ use super::{
 use crate::{
     BlobRef, Certificate, CoordinatorId, Endorsed,
     signer::Seal,
-    state::{Fold, Phase, Round},
+    state::{Phase, Round},
     timeouts::{AUDIT_RETRY_DELAY, RETRY_DELAY, Timeouts, compute_prefetch_delay},
 };
 
@@ -34,8 +34,6 @@ pub struct SummedSet {
 pub struct FinalizerInputs<'a> {
     /// Its mask sums, unless they are behind the round.
     pub sums: Option<&'a SummedSet>,
-    /// The round's latest fold on its own disk.
-    pub stored_fold: Option<Fold>,
     /// The members that seem to be down.
     pub down_members: &'a BTreeSet<CoordinatorId>,
     /// The timeouts at the measured round trip.
@@ -99,8 +97,7 @@ impl Finalizer {
 
     /// Returns a value that changes whenever a change of `round` may need a step.
     pub fn get_trigger(round: &Round) -> impl PartialEq + use<> {
-        let sums = (round.fold, round.masked_sum);
-        (round.is_complete(), sums, round.dismissed_abort_count)
+        (round.is_complete(), round.fold, round.masked_sum)
     }
 
     /// Returns the seal that a majority has signed.
@@ -260,16 +257,10 @@ impl Finalizer {
         if !round.is_complete() {
             return tasks;
         }
-        let masked_sum = find_masked_sum(round, inputs.stored_fold);
-        // A majority of signatures thus shows that the masked sum is durable, and that its signers can
-        // release their mask sums.
+        let masked_sum = find_masked_sum(round);
+        // A majority of signatures thus shows that its signers can release their mask sums.
         if self.tasks.contains_key(&Task::SignSeal) || (sums.is_some() && masked_sum.is_some()) {
             tasks.insert(Task::SignSeal);
-        }
-        // If the bodies are lost after only a minority has stored their sum, that minority has sealed
-        // and objects to the abort. It then does what the leader would have.
-        if round.dismissed_abort_count > 0 && round.masked_sum.is_none() {
-            tasks.extend(masked_sum.map(Task::ReplicateSum));
         }
         if self.computation.is_none()
             && let Some(sums) = sums
@@ -410,10 +401,9 @@ impl Finalizer {
     }
 }
 
-/// Returns the masked sum of the complete accepted set: the one in the log, which is durable on a
-/// majority, or else the one on this coordinator's disk.
-fn find_masked_sum(round: &Round, stored_fold: Option<Fold>) -> Option<BlobRef> {
-    let mut folds = round.fold.into_iter().chain(stored_fold);
-    let complete = folds.find(|fold| fold.participant_count == round.ledger.get_accepted_count());
+/// Returns the masked sum of the complete accepted set, once the log has it. It is then durable on a majority.
+fn find_masked_sum(round: &Round) -> Option<BlobRef> {
+    let complete =
+        (round.fold).filter(|fold| fold.participant_count == round.ledger.get_accepted_count());
     round.masked_sum.or(complete.map(|fold| fold.masked_sum))
 }

@@ -48,8 +48,6 @@ pub enum Task {
     CommitCertificate,
     /// Asks the leader to log it.
     ProposeCertificate,
-    /// Copies this masked sum to a majority, and logs it as the sealed one.
-    ReplicateSum(BlobRef),
 }
 
 impl Task {

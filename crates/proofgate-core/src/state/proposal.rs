@@ -62,11 +62,6 @@ impl ClusterState {
         let is_coordinator = sender.role == Role::Coordinator;
         let is_permitted = match command {
             Command::Batch(_) => true,
-            // A signer that has objected to an abort for lost data supplies the sum.
-            Command::Round(number, RoundCommand::Seal { .. }) => {
-                let round = self.get_round(*number);
-                is_coordinator && round.is_ok_and(|round| round.dismissed_abort_count > 0)
-            }
             Command::Round(_, RoundCommand::Publish(_)) => is_coordinator,
             Command::Round(..)
             | Command::Endorse { .. }

@@ -16,7 +16,6 @@ struct Scenario {
     cluster: Cluster,
     finalizer: Finalizer,
     sums: SummedSet,
-    stored_fold: Option<Fold>,
     running: BTreeSet<Task>,
     now: Duration,
 }
@@ -41,7 +40,6 @@ impl Scenario {
             cluster,
             finalizer: Finalizer::new(OWN_ID),
             sums,
-            stored_fold: None,
             running: BTreeSet::new(),
             now: Duration::ZERO,
         };
@@ -52,7 +50,6 @@ impl Scenario {
     fn step(&mut self, event: Option<(Task, TaskEvent)>) {
         let inputs = FinalizerInputs {
             sums: Some(&self.sums),
-            stored_fold: self.stored_fold,
             down_members: &BTreeSet::new(),
             timeouts: Timeouts::from_round_trip_ms(20),
         };
@@ -71,10 +68,10 @@ impl Scenario {
     }
 
     fn store_fold(&mut self) {
-        self.stored_fold = Some(Fold {
+        self.cluster.apply_to_round(RoundCommand::Fold(Fold {
             participant_count: 2,
             masked_sum: create_blob(&"sum"),
-        });
+        }));
         self.step(None);
     }
 

@@ -75,8 +75,15 @@ impl Scenario {
     }
 
     /// Stores the body of `bank` on the ingest nodes `holders`, and queues its acceptance.
-    fn verify_body(&mut self, bank: u32, variant: u8, holders: [u32; 2]) -> SubmissionId {
-        let (proof, submission) = self.cluster.prepare(bank, ProofKind::Valid(variant.into()));
+    fn verify_body(&mut self, bank: u32, holders: [u32; 2]) -> SubmissionId {
+        self.verify_submission(self.cluster.prepare(bank, ProofKind::Valid(0)), holders)
+    }
+
+    fn verify_submission(
+        &mut self,
+        (proof, submission): (&Proof, Submission),
+        holders: [u32; 2],
+    ) -> SubmissionId {
         self.cluster.submit(&submission);
         for node in holders {
             (self.cluster).report_body(node, &submission, BodyReport::Stored);
@@ -268,8 +275,8 @@ fn lost_body_blocks_no_other_acceptance_and_is_refused_alone() {
     let mut scenario = Scenario::start();
     scenario.start_fold();
     let first = scenario.complete_fold("first");
-    let lost = scenario.verify_body(2, 0, [1, 2]);
-    let kept = scenario.verify_body(3, 0, [2, 3]);
+    let lost = scenario.verify_body(2, [1, 2]);
+    let kept = scenario.verify_body(3, [2, 3]);
     for id in 1..=2 {
         scenario.leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT;
     }
@@ -297,8 +304,8 @@ fn silent_holders_are_tried_one_at_a_time() {
     let mut scenario = Scenario::start();
     scenario.start_fold();
     scenario.complete_fold("first");
-    scenario.verify_body(2, 0, [1, 2]);
-    let reachable = scenario.verify_body(3, 0, [2, 3]);
+    scenario.verify_body(2, [1, 2]);
+    let reachable = scenario.verify_body(3, [2, 3]);
     for id in 1..=3 {
         scenario.leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT;
     }
@@ -315,9 +322,10 @@ fn fold_is_discarded_if_one_of_its_banks_is_revoked_meanwhile() {
     let mut scenario = Scenario::start();
     scenario.start_fold();
     let first = scenario.complete_fold("first");
-    let [revoked, kept] = [2, 3].map(|bank| scenario.verify_body(bank, 0, [1, 2]));
+    let [revoked, kept] = [2, 3].map(|bank| scenario.verify_body(bank, [1, 2]));
     let plan = scenario.wait_for_plan();
-    (scenario.cluster).operate(Operation::Revoke(revoked.bank.into()));
+    let revocation = Operation::Revoke(revoked.bank.into());
+    scenario.cluster.operate(revocation).unwrap();
     scenario.complete_fold("with the revoked bank");
     // The command may also have been on its way already.
     scenario.cluster.apply_to_round(RoundCommand::Accept {
@@ -338,9 +346,11 @@ fn fold_is_discarded_if_one_of_its_banks_is_revoked_meanwhile() {
 #[test]
 fn fold_takes_one_submission_per_bank() {
     let mut scenario = Scenario::start();
-    for variant in 0..2 {
-        scenario.verify_body(2, variant, [1, 2]);
-    }
+    scenario.verify_body(2, [1, 2]);
+    let (proof, first) = scenario.cluster.prepare(2, ProofKind::Valid(0));
+    let key = derive_key(BankId(2), 0);
+    let second = alter_header(&first, &key, |header| header.proof = Digest::default());
+    scenario.verify_submission((proof, second), [1, 2]);
     assert_eq!(scenario.start_fold(), (None, vec![get_ingest(1)], 3));
     scenario.complete_fold("sum");
     assert_eq!(scenario.get_counts(), (3, 3));
@@ -350,7 +360,7 @@ fn fold_takes_one_submission_per_bank() {
 #[test]
 fn acceptance_is_ignored_unless_its_fold_extends_the_accepted_set() {
     let mut scenario = Scenario::start();
-    let id = scenario.verify_body(2, 0, [1, 2]);
+    let id = scenario.verify_body(2, [1, 2]);
     let decisions = scenario.wait_for_plan().decisions;
     for (submissions, participant_count, expected) in [
         (vec![id], 2, (2, 0)),

@@ -1,4 +1,4 @@
-//! Lists the folds among a coordinator's blobs, so that a restart neither loses nor keeps one.
+//! Lists the folds among a coordinator's blobs, so that it deletes each one after a restart too.
 //!
 //! Each has an empty file beside it, named `fold-ROUND-PARTICIPANTS-HASH-LENGTH`.
 

@@ -29,8 +29,6 @@ pub(super) struct FoldStore {
     replica: Arc<Replica>,
     leader_connection: Arc<LeaderConnection>,
     blobs: Arc<BlobStore>,
-    /// The latest fold on this coordinator's disk, with its round.
-    latest: watch::Sender<Option<(u64, Fold)>>,
     /// The folds in the index on the disk.
     stored: Mutex<Vec<IndexedFold>>,
     /// Signals the end of a write, which can follow the end of its round.
@@ -47,22 +45,15 @@ impl FoldStore {
         blobs: Arc<BlobStore>,
     ) -> io::Result<Arc<Self>> {
         let stored = IndexedFold::list_stored(blobs.get_directory())?;
-        let complete = (stored.iter()).filter(|it| blobs.has_blob(it.fold.masked_sum));
-        let latest = complete.max_by_key(|it| it.get_position());
         Ok(Arc::new(Self {
             client,
             replica,
             leader_connection,
             blobs,
-            latest: watch::Sender::new(latest.map(|it| (it.round, it.fold))),
             stored: Mutex::new(stored),
             write_ended: Notify::new(),
             requested: watch::Sender::default(),
         }))
-    }
-
-    pub fn subscribe(&self) -> watch::Receiver<Option<(u64, Fold)>> {
-        self.latest.subscribe()
     }
 
     /// Connects to every holder that is up, so that no handshake delays the last fold.
@@ -157,11 +148,6 @@ impl FoldStore {
         if written.is_err() || listed.is_err() {
             return Err(FoldError::NoMajority);
         }
-        self.latest.send_modify(|latest| {
-            if latest.is_none_or(|(round, known)| (round, known.participant_count) <= position) {
-                *latest = Some((request.job.round, fold));
-            }
-        });
         failpoint::trigger("fold_stored");
         Ok(blob)
     }

@@ -185,12 +185,12 @@ async fn bank_that_is_revoked_after_its_acceptance_gets_the_receipt() {
         }
     }));
 
-    cluster.arm_failpoint(ANY_NODE, "sign_batch", "fail");
+    cluster.arm_failpoint(ANY_NODE, "sign_receipts", "fail");
     let revoke = async {
         round.wait_for_acceptances(1).await;
         cluster.operate(Operation::Revoke(BankId(8).into())).await;
         run_with_timeout("the denial", denied.notified()).await;
-        cluster.disarm_failpoint(ANY_NODE, "sign_batch");
+        cluster.disarm_failpoint(ANY_NODE, "sign_receipts");
     };
     let submit = bank.submit(&training_round, vec![1_i16; 1_024]);
     let (accepted, ()) = tokio::join!(run_with_timeout("a receipt", submit), revoke);

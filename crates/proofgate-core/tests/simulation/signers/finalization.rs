@@ -60,13 +60,16 @@ impl Step<'_> {
             .sum_masks(state, &mut self.world.oracle)
             .and_then(|()| node.describe_sums());
         let participant_count = round.ledger.get_accepted_count();
-        let inputs = FinalizerInputs {
-            sums: sums.as_ref(),
-            // The masked sum is durable on this node before the log says so.
-            stored_fold: Some(Fold {
+        // The signers must also be safe if a lying leader logs a fold for every accepted set.
+        let round = &Round {
+            fold: Some(Fold {
                 participant_count,
                 masked_sum: create_blob(&participant_count),
             }),
+            ..round.clone()
+        };
+        let inputs = FinalizerInputs {
+            sums: sums.as_ref(),
             down_members: &BTreeSet::new(),
             timeouts: Timeouts::from_round_trip_ms(0),
         };
@@ -152,10 +155,6 @@ impl Step<'_> {
                 let certificate = own.finalizer.get_certificate().unwrap();
                 propose(RoundCommand::Publish(certificate.clone().into()))
             }
-            &Task::ReplicateSum(masked_sum) => propose(RoundCommand::Seal {
-                participant_count: state.round.as_ref()?.ledger.get_accepted_count(),
-                masked_sum,
-            }),
         };
         event.or(Some(TaskEvent::Failed))
     }

@@ -74,13 +74,12 @@ impl FinalizerDriver {
             replica,
             leader_connection,
             mask_sums,
-            folds,
             distributor,
             ..
         } = &self.components;
         let (number, origin) = (runner.get_number(), Instant::now());
         let mut finalizer = Finalizer::new(CoordinatorId(node.principal.id));
-        let (mut sums, mut stored_folds) = (mask_sums.subscribe(), folds.subscribe());
+        let mut sums = mask_sums.subscribe();
         let (progress_sender, mut progress) = mpsc::unbounded_channel();
         let (mut running, mut outputs) = (FuturesUnordered::new(), Outputs::default());
         let (mut handles, mut event) = (BTreeMap::<Task, AbortHandle>::new(), None);
@@ -89,7 +88,6 @@ impl FinalizerDriver {
                 seal: closed.sums.to_seal(),
                 foreign_subsets: closed.sums.list_foreign_subsets(),
             });
-            let stored_fold = *stored_folds.borrow_and_update();
             let view = &leader_connection.get_state().view;
             let down_members: BTreeSet<_> = (runner.committee.members.iter())
                 .map(|member| member.id)
@@ -97,8 +95,6 @@ impl FinalizerDriver {
                 .collect();
             let inputs = FinalizerInputs {
                 sums: summed.as_ref().filter(|summed| summed.seal.round == number),
-                stored_fold: stored_fold
-                    .and_then(|(round, fold)| (round == number).then_some(fold)),
                 down_members: &down_members,
                 timeouts: view.get_timeouts(),
             };
@@ -170,7 +166,6 @@ impl FinalizerDriver {
                     (task, event)
                 }),
                 _ = sums.changed() => None,
-                _ = stored_folds.changed() => None,
                 Some(()) = OptionFuture::from(wake) => None,
             };
         }

@@ -225,7 +225,6 @@ impl<'a> TaskRunner<'a> {
                 self.log_certificate(certificate.clone(), *task == Task::ProposeCertificate)
                     .boxed()
             }
-            Task::ReplicateSum(blob) => self.replicate_sum(blob).boxed(),
         }
     }
 
@@ -391,21 +390,6 @@ impl<'a> TaskRunner<'a> {
             true => replica.propose(commands).await?,
             false => replica.commit_as_leader(commands).await?,
         };
-        Ok(Output::None)
-    }
-
-    async fn replicate_sum(&self, blob: BlobRef) -> Result<Output, Failure> {
-        let Components { blobs, replica, .. } = self.components;
-        let masked_sum = blobs.replicate_blob(blobs.get_blob(blob).await?).await?;
-        let create_seal = |round: &Round| RoundCommand::Seal {
-            participant_count: round.ledger.get_accepted_count(),
-            masked_sum,
-        };
-        let seal = replica
-            .applied
-            .inspect_round(self.get_number(), create_seal);
-        let commands = seal.map(|seal| Command::Round(self.get_number(), seal));
-        replica.propose(Vec::from_iter(commands)).await?;
         Ok(Output::None)
     }
 }
