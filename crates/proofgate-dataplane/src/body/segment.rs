@@ -47,6 +47,7 @@ pub(super) struct Segment {
     /// are serialized, and a record is durable only if none has failed since before its first write.
     sync_lock: Mutex<()>,
     failed_sync_count: AtomicU64,
+    has_erasure_started: AtomicBool,
     is_erased: AtomicBool,
     observer: Arc<dyn StoreObserver>,
 }
@@ -94,6 +95,7 @@ impl Segment {
             next_slot: slot_count.into(),
             sync_lock: Mutex::default(),
             failed_sync_count: AtomicU64::default(),
+            has_erasure_started: AtomicBool::default(),
             is_erased: AtomicBool::default(),
             observer,
         };
@@ -112,9 +114,10 @@ impl Segment {
         self.slots.read().clone().into_iter().collect()
     }
 
-    /// Stops serving a corrupt record. Returns whether it was indexed.
+    /// Stops serving a corrupt record. Returns whether it was indexed. After [`Self::erase_payloads`], every record
+    /// fails its checksums although its proof is intact, so none is discarded.
     pub fn discard(&self, id: SubmissionId) -> bool {
-        self.slots.write().remove(&id).is_some()
+        !self.has_erasure_started.load(SeqCst) && self.slots.write().remove(&id).is_some()
     }
 
     pub fn allocate_slot(&self) -> u64 {
@@ -132,6 +135,7 @@ impl Segment {
 
     /// Frees every payload from `offset` on, which needs no free space. A later call does nothing.
     pub fn erase_payloads(&self, offset: usize) -> io::Result<()> {
+        self.has_erasure_started.store(true, SeqCst);
         #[cfg(target_os = "linux")]
         if !self.is_erased.load(SeqCst) {
             use rustix::fs::{FallocateFlags, fallocate};

@@ -196,6 +196,27 @@ async fn failed_copy_keeps_the_proofs_and_erases_the_masked_updates() {
     );
 }
 
+/// A copy to a partner, or a fold, can outlast its round.
+#[tokio::test(flavor = "multi_thread")]
+async fn read_of_an_erased_masked_update_raises_no_alarm_and_keeps_the_proof() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let submission = fixture.create_submission();
+    fixture.upload(&submission, &[&node]).await.unwrap();
+    let id = get_id(&submission);
+    node.faults.is_sync_failing.store(true, SeqCst);
+    node.store.delete_ended(1, &[1]).await;
+
+    assert!(node.bodies.read_body(id, 0..usize::MAX).is_none());
+    node.faults.is_sync_failing.store(false, SeqCst);
+    wait_until(|| !node.store.is_disk_failing()).await;
+    node.store.delete_ended(1, &[1]).await;
+    assert_eq!(
+        (node.store.has_proof(1, id), &node.faults.alarms.lock()[..]),
+        (true, &["disk_error"][..])
+    );
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn proofs_are_readable_while_they_are_copied() {
     let fixture = Fixture::new(4_096);
