@@ -1,6 +1,7 @@
 //! Lists the folds among a coordinator's blobs, so that it deletes each one after a restart too.
 //!
-//! Each has an empty file beside it, named `fold-ROUND-PARTICIPANTS-HASH-LENGTH`.
+//! Each has an empty file beside it, named `.fold-ROUND-PARTICIPANTS-HASH-LENGTH`. Like a temporary file, it
+//! starts with a dot because it is no blob.
 
 use std::{
     fs::{self, File},
@@ -12,7 +13,7 @@ use proofgate_core::{BlobRef, state::Fold};
 
 use crate::files::{list_file_names, sync_parent};
 
-const PREFIX: &str = "fold-";
+const PREFIX: &str = ".fold-";
 
 /// One fold of one round.
 #[derive(Clone, Copy, PartialEq)]

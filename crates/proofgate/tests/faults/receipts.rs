@@ -93,7 +93,9 @@ async fn coordinator_that_restarts_after_a_fold_deletes_it_with_the_round() {
     let list_blobs = || -> BTreeSet<_> {
         let entries = fs::read_dir(cluster.get_data_path(follower).join("blobs")).unwrap();
         let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
-        names.filter(|name| !name.starts_with('.')).collect()
+        names
+            .filter(|name| !name.starts_with(".partial-"))
+            .collect()
     };
     cluster.make_indispensable(&[follower]).await;
     cluster.run_round().await;
@@ -137,7 +139,7 @@ async fn fold_whose_write_outlasts_its_round_is_deleted() {
     let has_fold = || {
         let entries = fs::read_dir(cluster.get_data_path(follower).join("blobs")).unwrap();
         let mut names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
-        names.any(|name| name.starts_with("fold-"))
+        names.any(|name| name.starts_with(".fold-"))
     };
     cluster.arm_failpoint(follower, "fold_write", "fail");
     cluster.run_rounds_until_fired(follower, "fold_write").await;
