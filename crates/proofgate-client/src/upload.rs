@@ -7,7 +7,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{
     BankSigned, CoordinatorId, Header, Principal, Role,
-    timeouts::{DIAL_INTERVAL, STALL_TIMEOUT, compute_window_at_rate},
+    timeouts::{DIAL_INTERVAL, compute_window_at_rate},
 };
 use proofgate_dataplane::body::{BLOCK_BYTES, BodyReader, call_upload};
 use proofgate_proto::upload::{EAGER_BYTES, Upload, UploadStatus};
@@ -20,7 +20,7 @@ use tokio::{
 use crate::{
     Session,
     failover::compute_backoff,
-    upload_flow::{CallProgress, RateSampler, compute_idle_timeout},
+    upload_flow::{BodyWindow, CallProgress, RateSampler, compute_idle_timeout},
     upload_record::UploadRecord,
     upload_targets::{NextStep, UploadTargets},
 };
@@ -78,8 +78,17 @@ struct CallReader<'a> {
     progress: &'a watch::Sender<CallProgress>,
     node: Principal,
     round_trip: Duration,
-    /// Whether to send before the node has answered. Several calls at once would fill a slow link.
-    may_send: bool,
+    /// Whether the first read waits for a node that has a lead.
+    may_wait: bool,
+}
+
+/// Closes the connection of a call that ends without a result, if its send buffer would waste much of the link.
+struct CallGuard<'a> {
+    upload: &'a BankUpload<'a>,
+    progress: &'a watch::Sender<CallProgress>,
+    node: Principal,
+    connection: &'a ConnectionHandle<'a>,
+    has_failed: bool,
 }
 
 impl Session {
@@ -181,20 +190,20 @@ impl Session {
 
 impl BankUpload<'_> {
     async fn run_calls(&self) -> Result<u64, Status> {
-        let mut calls = HashMap::new();
+        let (bank, mut calls) = (self.header.statement.bank.0, HashMap::new());
         let mut last_error = Status::unavailable("no node takes the body");
         loop {
             let (_, coordinator) = self.session.list_coordinators(None).swap_remove(0);
+            calls.retain(|&node, _| self.is_running(node));
             let step = {
                 let targets = &mut self.state.lock().targets;
-                calls.retain(|&node, _| targets.is_running(node));
                 let step = targets.choose_next_step(coordinator.principal, Instant::now());
                 self.record.lock().set_holders(targets.list_holders());
                 step
             };
             let delay = match step {
                 NextStep::Call(target) => {
-                    let (bank, node) = (self.header.statement.bank.0, target.principal);
+                    let node = target.principal;
                     tracing::debug!(bank, %node, stalled_count = calls.len(), "starting an upload call");
                     if !calls.is_empty() {
                         self.may_poll.send_replace(true);
@@ -216,9 +225,13 @@ impl BankUpload<'_> {
                 Ok(log_index) => return Ok(log_index),
                 Err(status) => status,
             };
-            state.targets.record_failure(node);
-            state.mismatch_count += u32::from(last_error.code() == Code::InvalidArgument);
-            state.denial_count += u32::from(last_error.code() == Code::PermissionDenied);
+            tracing::debug!(bank, %node, error = last_error.message(), "an upload call failed");
+            let is_mismatch = last_error.code() == Code::InvalidArgument;
+            let is_denial = last_error.code() == Code::PermissionDenied;
+            // A node must not confirm its own error.
+            (state.targets).record_failure(node, !is_mismatch && !is_denial, Instant::now());
+            state.mismatch_count += u32::from(is_mismatch);
+            state.denial_count += u32::from(is_denial);
             if last_error.code() == Code::FailedPrecondition
                 || state.mismatch_count.max(state.denial_count) >= CONFIRMING_NODE_COUNT
             {
@@ -227,12 +240,17 @@ impl BankUpload<'_> {
         }
     }
 
+    fn is_running(&self, node: Principal) -> bool {
+        self.state.lock().targets.is_running(node)
+    }
+
     /// Calls `target` until it answers with a result or an error, on as many connections as that takes.
     async fn call_until_answered(&self, target: Endpoint) -> (Principal, Result<u64, Status>) {
         let (node, mut failure_count) = (target.principal, 0);
+        let mut sampler = RateSampler::default();
         loop {
             let (started_at, progress) = (Instant::now(), watch::Sender::default());
-            let result = self.call_once(&target, &progress).await;
+            let result = self.call_once(&target, &progress, &mut sampler).await;
             let request = Upload::new(self.header.clone(), self.body.len() as u64);
             (self.session).observe(&target, started_at.into(), &request, &result);
             match result {
@@ -258,6 +276,7 @@ impl BankUpload<'_> {
         &self,
         target: &Endpoint,
         progress: &watch::Sender<CallProgress>,
+        sampler: &mut RateSampler,
     ) -> Result<UploadStatus, Status> {
         let (client, node) = (&self.session.0.client, target.principal);
         let is_first = {
@@ -272,6 +291,9 @@ impl BankUpload<'_> {
                 // A node confirms a mismatch only in bytes that all came from the bank.
                 is_restart: state.mismatch_count > 0,
                 unreachable_nodes: state.targets.list_unreachable(node, Instant::now()),
+                // Several calls at once would fill a slow link, and so would bytes that the node has.
+                awaits_credit: self.body.len() > EAGER_BYTES
+                    && (!is_first || state.targets.has_bytes(node)),
                 ..Upload::new(self.header.clone(), self.body.len() as u64)
             }
         };
@@ -281,10 +303,9 @@ impl BankUpload<'_> {
             progress,
             node,
             round_trip,
-            may_send: is_first || self.body.len() <= EAGER_BYTES,
+            may_wait: request.awaits_credit,
         };
-        let (mut confirmed_offset, mut observed_at) = (0, Instant::now());
-        let mut sampler = RateSampler::default();
+        let mut confirmed_offset = 0;
         let observe = |status: &UploadStatus| {
             let (start_offset, end_offset) = match status {
                 UploadStatus::InProgress { credit, .. } => {
@@ -302,52 +323,48 @@ impl BankUpload<'_> {
                 (progress.has_status, progress.credit) = (true, credit.unwrap_or_default());
             });
             let (latest, now) = (*progress.borrow(), Instant::now());
-            let elapsed = now - std::mem::replace(&mut observed_at, now);
-            let remaining = self.get_body_window().map_or(Duration::MAX, |it| it.0);
-            let rate =
-                sampler.record_status(&latest, byte_count, elapsed.min(STALL_TIMEOUT), remaining);
-            // An outage is no evidence of a slow path. Nor is the rate of a later call: after an outage of a
-            // shared link, all its banks repeat a block at once.
-            let is_too_slow = if !is_first || latest.has_waited(STALL_TIMEOUT + round_trip) {
-                sampler = RateSampler::default();
-                false
-            } else {
-                rate.is_some_and(|rate| self.should_move(end_offset, rate))
-            };
-            let targets = &mut self.state.lock().targets;
-            if is_too_slow {
-                targets.record_slow_path(node);
+            let window = self.get_body_window(end_offset);
+            let (targets, mut record) = (&mut self.state.lock().targets, self.record.lock());
+            let is_too_slow = window.is_some_and(|window| {
+                sampler.record_status(&latest, byte_count, (window, record.slow_path_count), now)
+            });
+            if is_too_slow && targets.record_slow_path(node) {
+                tracing::debug!(%node, end_offset, "the path of an upload is too slow");
+                record.slow_path_count += 1;
+            }
+            if let Some(rate) = record.get_rate() {
+                targets.set_rate(rate);
             }
             targets.record_status(node, *credit, partners, now);
             self.changed.notify_one();
         };
-        tokio::select! {
+        let mut guard = CallGuard {
+            upload: self,
+            progress,
+            node,
+            connection: &connection,
+            has_failed: false,
+        };
+        let result = tokio::select! {
             biased;
             result = call_upload(client, target, request, reader, observe) => result,
             never = self.replace_when_stalled(node, &connection, progress.subscribe()) => match never {},
-        }
+        };
+        guard.has_failed = result.is_err();
+        result
     }
 
-    /// Returns the time until the body window ends and the round's `min_upload_rate`, if the deadline is known.
-    fn get_body_window(&self) -> Option<(Duration, u32)> {
+    /// Returns the window for the bytes after `offset`, if the deadline is known.
+    fn get_body_window(&self, offset: u64) -> Option<BodyWindow> {
         let deadline = *self.session.0.deadline.lock();
         let deadline = deadline.filter(|it| it.round == self.header.statement.round)?;
         let window_end =
             deadline.time + compute_window_at_rate(deadline.min_upload_rate, self.body.len());
-        let remaining = window_end.saturating_duration_since(Instant::now());
-        Some((remaining, deadline.min_upload_rate))
-    }
-
-    /// Returns whether to try another node, because the bytes after `offset` would miss the body window at `rate`.
-    /// It is true once per submission, since the bank's own link may be the cause.
-    fn should_move(&self, offset: u64, rate: f64) -> bool {
-        let Some((remaining, min_upload_rate)) = self.get_body_window() else {
-            return false;
-        };
-        let remaining_bytes = (self.body.len() as u64).saturating_sub(offset);
-        rate < f64::from(min_upload_rate)
-            && rate * remaining.as_secs_f64() < remaining_bytes as f64
-            && !std::mem::replace(&mut self.record.lock().has_left_slow_path, true)
+        Some(BodyWindow {
+            remaining_time: window_end.saturating_duration_since(Instant::now()),
+            remaining_bytes: (self.body.len() as u64).saturating_sub(offset),
+            min_upload_rate: deadline.min_upload_rate,
+        })
     }
 
     /// Replaces `connection` once it stalls in either direction, which fails its call.
@@ -376,17 +393,28 @@ impl BankUpload<'_> {
     }
 }
 
+impl Drop for CallGuard<'_> {
+    fn drop(&mut self) {
+        let (progress, targets) = (*self.progress.borrow(), &self.upload.state.lock().targets);
+        // Canceling the call frees all but the send buffer of the socket, which holds about one block.
+        let unconfirmed_bytes =
+            (progress.sent_bytes).saturating_sub(progress.credit.received_bytes);
+        if (self.has_failed || !targets.is_running(self.node))
+            && targets.is_lead(unconfirmed_bytes.min(BLOCK_BYTES as u64))
+        {
+            self.connection.close_connection();
+        }
+    }
+}
+
 impl BodyReader for CallReader<'_> {
     async fn read_from(&mut self, offset: usize) -> Option<Bytes> {
         let (upload, length) = (self.upload, self.upload.body.len());
-        if !self.may_send {
-            let mut progress = self.progress.subscribe();
-            progress.wait_for(|it| it.has_status).await.ok()?;
-            // After an outage of the bank's own link, the node that has more answers its next dial.
-            if upload.state.lock().targets.is_far_behind(self.node) {
-                sleep(2 * (DIAL_INTERVAL + self.round_trip)).await;
-            }
-            self.may_send = true;
+        // After an outage of the bank's own link, the node that has more answers its next dial.
+        if std::mem::take(&mut self.may_wait)
+            && upload.state.lock().targets.is_far_behind(self.node)
+        {
+            sleep(2 * (DIAL_INTERVAL + self.round_trip)).await;
         }
         let mut end = length.min(offset + BLOCK_BYTES);
         if !upload.duration.is_zero() {

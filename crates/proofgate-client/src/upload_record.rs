@@ -38,8 +38,8 @@ pub(crate) struct UploadRecord {
     active_time: Duration,
     updated_at: Option<Instant>,
     longest_silence: Duration,
-    /// Whether an upload has called a further node because it was too slow.
-    pub has_left_slow_path: bool,
+    /// The number of times that an upload has called a further node because its path was too slow.
+    pub slow_path_count: u32,
 }
 
 impl UploadRecord {
@@ -104,6 +104,12 @@ impl UploadRecord {
         self.longest_silence = self.longest_silence.max(silence);
         self.active_time += silence.min(STALL_TIMEOUT);
         self.confirmed_bytes = self.confirmed_bytes.saturating_add(byte_count);
+    }
+
+    /// Returns the mean rate in bytes per second, if enough has been measured.
+    pub fn get_rate(&self) -> Option<f64> {
+        (self.active_time >= STALL_TIMEOUT)
+            .then(|| self.confirmed_bytes as f64 / self.active_time.as_secs_f64())
     }
 
     /// Records a receipt, which can overtake the last status and then confirms the remaining bytes.

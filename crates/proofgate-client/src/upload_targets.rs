@@ -1,8 +1,9 @@
 //! Decides which nodes an upload calls, and when. It does no I/O.
 //!
 //! A node sends a status every 250 ms, however slowly the bytes reach it. While none does, further nodes are
-//! called, and each call keeps reconnecting. The node that has most of the body wins, so a bank that returns from
-//! an outage does not start again at a node that merely answered first.
+//! called, and each call keeps reconnecting. The node that has most of the body wins: while one node answers, each
+//! that is known to have a lead over it is called too, whatever ended its previous call. So no outage, error or
+//! restart makes a bank start again at a node that merely answered first.
 
 use std::time::Duration;
 
@@ -19,6 +20,13 @@ use tokio::time::Instant;
 const FALLBACK_INDEX: usize = 2;
 /// Limits the partners that a node can add.
 const MAX_TARGET_COUNT: usize = 24;
+/// A node that has a lead is called again this long after its first error, and twice as long after each further one.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_RETRY_DOUBLING_COUNT: u32 = 6;
+/// A lead is worth a further call if the bank needs this long to send it again, or if it is a whole block.
+const MIN_LEAD_DURATION: Duration = Duration::from_secs(1);
+/// Bytes arrive in TLS records of this length, so a smaller lead is chance.
+const MIN_LEAD_BYTES: u64 = 16 * 1_024;
 
 /// A node, and the number of bytes of the body that it is known to have.
 pub(crate) type Holder = (Endpoint, u64);
@@ -27,6 +35,8 @@ pub(crate) type Holder = (Endpoint, u64);
 pub(crate) struct UploadTargets {
     targets: Vec<Target>,
     is_small_body: bool,
+    /// One node has a lead over another if it has more than this many bytes more.
+    max_tie_bytes: u64,
 }
 
 struct Target {
@@ -36,6 +46,7 @@ struct Target {
     is_fallback: bool,
     /// Whether the body would miss its window on the path to the node.
     is_too_slow: bool,
+    failure_count: u32,
     state: CallState,
 }
 
@@ -48,7 +59,10 @@ enum CallState {
         has_status: bool,
     },
     /// The node has answered with an error.
-    Failed,
+    Failed {
+        /// When it may be called again for its lead, if ever.
+        retry_at: Option<Instant>,
+    },
 }
 
 /// What the upload does next.
@@ -81,19 +95,25 @@ impl UploadTargets {
                 .iter()
                 .all(|it| it.endpoint.principal != endpoint.principal)
             {
-                targets.push(Target {
-                    endpoint: endpoint.clone(),
-                    held_bytes,
-                    is_fallback,
-                    is_too_slow: false,
-                    state: CallState::Idle,
-                });
+                targets.push(Target::new(endpoint, held_bytes, is_fallback));
             }
         }
         Self {
             targets,
             is_small_body,
+            max_tie_bytes: BLOCK_BYTES as u64,
         }
+    }
+
+    /// Sets the bank's `rate` in bytes per second, which decides how many bytes are a lead.
+    pub fn set_rate(&mut self, rate: f64) {
+        let byte_count = (rate * MIN_LEAD_DURATION.as_secs_f64()) as u64;
+        self.max_tie_bytes = byte_count.clamp(MIN_LEAD_BYTES, BLOCK_BYTES as u64);
+    }
+
+    /// Returns whether it takes the bank so long to send `byte_count` bytes that they must not be wasted.
+    pub fn is_lead(&self, byte_count: u64) -> bool {
+        byte_count > self.max_tie_bytes
     }
 
     /// Returns the time without a status after which the call to `node` has stalled.
@@ -110,7 +130,10 @@ impl UploadTargets {
             (self.targets.iter().filter_map(Target::get_stall_time)).collect();
         let latest = stall_times.iter().max().copied();
         if let Some(time) = latest.filter(|&time| now < time) {
-            return NextStep::WaitUntil(time);
+            return match self.find_uncalled_leader(now) {
+                Some(index) => self.start_call(index, now + UPLOAD_HEDGE_INTERVAL),
+                None => NextStep::WaitUntil(time),
+            };
         }
         let idle = (0..self.targets.len()).filter(|&index| {
             let target = &self.targets[index];
@@ -120,33 +143,60 @@ impl UploadTargets {
             stall_times.len() >= FALLBACK_INDEX
                 && self.targets[index].endpoint.principal == coordinator
         };
-        let Some(index) = idle.min_by_key(|&index| !is_due(index)) else {
+        let Some(index) =
+            idle.min_by_key(|&index| (self.targets[index].is_too_slow, !is_due(index)))
+        else {
             // A node that has answered with an error may have recovered, which a new upload finds out.
-            let has_failure = self.targets.iter().any(|it| it.state == CallState::Failed);
+            let has_failure = self
+                .targets
+                .iter()
+                .any(|it| matches!(it.state, CallState::Failed { .. }));
             return match latest.map(|time| time + STALL_TIMEOUT) {
                 Some(_) if !has_failure => NextStep::WaitForStatus,
                 Some(time) if now < time => NextStep::WaitUntil(time),
                 _ => NextStep::Fail,
             };
         };
-        let endpoint = self.targets[index].endpoint.clone();
-        let timeout = match self.get_stall_timeout(endpoint.principal) {
+        let timeout = match self.get_stall_timeout(self.targets[index].endpoint.principal) {
             STALL_TIMEOUT if latest.is_some() => UPLOAD_HEDGE_INTERVAL,
             timeout => timeout,
         };
-        self.targets[index].is_too_slow = false;
-        self.targets[index].state = CallState::Running {
-            stalls_at: now + timeout,
+        self.start_call(index, now + timeout)
+    }
+
+    /// Finds a node that has a lead over the one that answers, and that may be called now.
+    fn find_uncalled_leader(&self, now: Instant) -> Option<usize> {
+        let current = self.targets.iter().find(|it| it.is_answering(now))?;
+        self.targets.iter().position(|target| {
+            let is_due = match target.state {
+                CallState::Idle => true,
+                CallState::Running { .. } => false,
+                CallState::Failed { retry_at } => retry_at.is_some_and(|time| time <= now),
+            };
+            is_due && !target.is_too_slow && self.has_lead(target, current.held_bytes)
+        })
+    }
+
+    /// A small body is always sent whole, so no node has a lead.
+    fn has_lead(&self, target: &Target, other_bytes: u64) -> bool {
+        !self.is_small_body && self.is_lead(target.held_bytes.saturating_sub(other_bytes))
+    }
+
+    fn start_call(&mut self, index: usize, stalls_at: Instant) -> NextStep {
+        let target = &mut self.targets[index];
+        target.is_too_slow = false;
+        target.state = CallState::Running {
+            stalls_at,
             has_status: false,
         };
-        NextStep::Call(endpoint)
+        NextStep::Call(target.endpoint.clone())
     }
 
     /// Records that the path to `node` is too slow, so that its statuses no longer keep its call from stalling.
-    pub fn record_slow_path(&mut self, node: Principal) {
-        if let Some(index) = self.find_running(node) {
-            self.targets[index].is_too_slow = true;
-        }
+    /// Returns whether that is new.
+    pub fn record_slow_path(&mut self, node: Principal) -> bool {
+        (self.find_running(node))
+            .is_some_and(|index| !std::mem::replace(&mut self.targets[index].is_too_slow, true))
     }
 
     /// Records a status of `node`, and stops the calls that it makes unnecessary.
@@ -163,30 +213,30 @@ impl UploadTargets {
         };
         let target = &mut self.targets[index];
         let held_bytes = credit.map_or(target.held_bytes, |it| it.received_bytes);
-        let is_far_ahead = |bytes: u64| bytes.saturating_sub(held_bytes) > BLOCK_BYTES as u64;
-        let has_lost_bytes =
-            is_far_ahead(target.held_bytes) && credit.is_some_and(|it| it.start_offset == 0);
         target.held_bytes = held_bytes;
         if target.is_too_slow {
             return;
         }
-        target.state = CallState::Idle;
-        // A restarted node has no partial bodies, but its partner still has them.
-        let can_resume = |other: &Target| {
-            other.state == CallState::Idle && !other.is_fallback && is_far_ahead(other.held_bytes)
-        };
-        if has_lost_bytes && self.targets.iter().any(can_resume) {
-            return self.sort_by_held_bytes();
+        let is_current = |it: &&Target| it.is_answering(now) && it.endpoint.principal != node;
+        if let Some(current) = self.targets.iter().find(is_current) {
+            if !self.has_lead(&self.targets[index], current.held_bytes) {
+                self.targets[index].state = CallState::Idle;
+                return;
+            }
+            // Only a credit shows that the node still has its lead, and can take more.
+            if credit.is_none() {
+                return;
+            }
         }
-        let is_better = |other: &Target| other.is_answering(now) && other.held_bytes >= held_bytes;
-        if self.targets.iter().any(is_better) {
-            return;
-        }
-        for other in &mut self.targets {
-            // A node resumes at its last whole block, so a shorter lead is not worth a second call.
-            let is_behind = other.held_bytes < held_bytes.saturating_add(BLOCK_BYTES as u64);
-            if other.get_stall_time().is_some() && is_behind {
-                other.state = CallState::Idle;
+        for other_index in 0..self.targets.len() {
+            let other = &self.targets[other_index];
+            // A path that is too slow shares the link with the next one only for a lead of over a block.
+            let keeps_call = match other.is_too_slow {
+                true => other.held_bytes.saturating_sub(held_bytes) > BLOCK_BYTES as u64,
+                false => self.has_lead(other, held_bytes),
+            };
+            if other.get_stall_time().is_some() && !keeps_call {
+                self.targets[other_index].state = CallState::Idle;
             }
         }
         self.targets[index].state = CallState::Running {
@@ -213,10 +263,14 @@ impl UploadTargets {
         }
     }
 
-    /// Records that `node` has answered with an error.
-    pub fn record_failure(&mut self, node: Principal) {
+    /// Records that `node` has answered with an error. Unless it `may_resume`, this upload never calls it again.
+    pub fn record_failure(&mut self, node: Principal, may_resume: bool, now: Instant) {
         if let Some(index) = self.find_running(node) {
-            self.targets[index].state = CallState::Failed;
+            let target = &mut self.targets[index];
+            let delay = RETRY_DELAY * (1 << target.failure_count.min(MAX_RETRY_DOUBLING_COUNT));
+            let retry_at = may_resume.then(|| now + delay);
+            target.state = CallState::Failed { retry_at };
+            target.failure_count += 1;
         }
     }
 
@@ -224,11 +278,16 @@ impl UploadTargets {
         self.find_running(node).is_some()
     }
 
-    /// Returns whether a node that is still being called has over a block more of the body than `node`.
+    /// Returns whether a node that is still being called has a lead over `node`.
     pub fn is_far_behind(&self, node: Principal) -> bool {
         let own_bytes = (self.find_running(node)).map_or(0, |index| self.targets[index].held_bytes);
         let mut running = (self.targets.iter()).filter(|it| it.get_stall_time().is_some());
-        running.any(|it| it.held_bytes.saturating_sub(own_bytes) > BLOCK_BYTES as u64)
+        running.any(|it| self.has_lead(it, own_bytes))
+    }
+
+    /// Returns whether `node` is known to have a part of the body.
+    pub fn has_bytes(&self, node: Principal) -> bool {
+        (self.find_running(node)).is_some_and(|index| self.targets[index].held_bytes > 0)
     }
 
     /// Lists the nodes that the bank prefers to `callee` and whose calls have stalled.
@@ -258,14 +317,13 @@ impl UploadTargets {
             {
                 // A call that is still running has stalled, and must not seem to keep up.
                 Some(target) if target.get_stall_time().is_some() => {}
-                Some(target) => (target.held_bytes, target.is_fallback) = (written_bytes, false),
-                None if has_room => self.targets.push(Target {
-                    endpoint: partner.clone(),
-                    held_bytes: written_bytes,
-                    is_fallback: false,
-                    is_too_slow: false,
-                    state: CallState::Idle,
-                }),
+                Some(target) => {
+                    target.held_bytes = target.held_bytes.max(written_bytes);
+                    target.is_fallback = false;
+                }
+                None if has_room => self
+                    .targets
+                    .push(Target::new(partner, written_bytes, false)),
                 None => {}
             }
         }
@@ -288,10 +346,21 @@ impl UploadTargets {
 }
 
 impl Target {
+    fn new(endpoint: &Endpoint, held_bytes: u64, is_fallback: bool) -> Self {
+        Self {
+            endpoint: endpoint.clone(),
+            held_bytes,
+            is_fallback,
+            is_too_slow: false,
+            failure_count: 0,
+            state: CallState::Idle,
+        }
+    }
+
     fn get_stall_time(&self) -> Option<Instant> {
         match self.state {
             CallState::Running { stalls_at, .. } => Some(stalls_at),
-            CallState::Idle | CallState::Failed => None,
+            CallState::Idle | CallState::Failed { .. } => None,
         }
     }
 
@@ -387,21 +456,83 @@ mod tests {
         assert!(targets.is_running(partner) && !targets.is_running(holder));
     }
 
-    #[test]
-    #[should_panic(expected = "known issue: the holder is not called again")]
-    fn known_issue_holder_that_failed_during_an_outage_is_called_again() {
-        let ((nodes, mut targets), now) = (create_targets(), Instant::now());
-        let [holder, other] = [0, 1].map(|index| nodes[index].principal);
+    /// Returns targets in which node 0 has failed with 900,000 bytes at `now`, and node 1 is called.
+    fn fail_holder(may_resume: bool, now: Instant) -> (Vec<Endpoint>, UploadTargets) {
+        let (nodes, mut targets) = create_targets();
+        let holder = nodes[0].principal;
         targets.choose_next_step(holder, now);
         targets.record_status(holder, create_credit(900_000), &[], now);
-        targets.record_failure(holder);
+        targets.record_failure(holder, may_resume, now);
         let step = targets.choose_next_step(holder, now);
         assert_eq!(step, NextStep::Call(nodes[1].clone()));
+        (nodes, targets)
+    }
+
+    /// Lists the milliseconds at which node 0 is called and fails, while node 1 has `byte_count` bytes.
+    fn list_retries(may_resume: bool, byte_count: u64) -> Vec<u32> {
+        let start = Instant::now();
+        let (nodes, mut targets) = fail_holder(may_resume, start);
+        let [holder, other] = [0, 1].map(|index| nodes[index].principal);
+        let is_called = |&milliseconds: &u32| {
+            let now = start + milliseconds * MILLISECOND;
+            targets.record_status(other, create_credit(byte_count), &nodes[..1], now);
+            let step = targets.choose_next_step(holder, now);
+            targets.record_failure(holder, may_resume, now);
+            assert!(targets.is_running(other));
+            step == NextStep::Call(nodes[0].clone())
+        };
+        (0..5_000).step_by(250).filter(is_called).collect()
+    }
+
+    #[test]
+    fn failed_holder_is_called_again_while_it_has_a_lead() {
+        assert_eq!(list_retries(true, 300_000), [500, 1_500, 3_500]);
+        assert!(list_retries(true, 700_000).is_empty());
+        assert!(list_retries(false, 300_000).is_empty());
+    }
+
+    #[test]
+    fn holder_that_failed_during_an_outage_wins_with_its_first_credit() {
+        let start = Instant::now();
+        let ((nodes, mut targets), now) = (fail_holder(true, start), start + RETRY_DELAY);
+        let [holder, other] = [0, 1].map(|index| nodes[index].principal);
         targets.record_status(other, create_credit(0), &[], now);
-        assert!(
-            targets.choose_next_step(holder, now) == NextStep::Call(nodes[0].clone()),
-            "known issue: the holder is not called again"
-        );
+        let step = targets.choose_next_step(holder, now);
+        assert_eq!(step, NextStep::Call(nodes[0].clone()));
+        targets.record_status(holder, None, &[], now);
+        targets.record_status(other, create_credit(1_000), &[], now);
+        assert!(targets.is_running(holder) && targets.is_running(other));
+        targets.record_status(holder, create_credit(900_000), &[], now);
+        assert!(targets.is_running(holder) && !targets.is_running(other));
+    }
+
+    #[test]
+    fn part_of_a_block_is_a_lead_if_it_takes_the_bank_over_a_second() {
+        for (rate, is_lead) in [(99_000.0, true), (100_000.0, false)] {
+            let ((nodes, mut targets), start) = (create_targets(), Instant::now());
+            let [holder, other] = [0, 1].map(|index| nodes[index].principal);
+            targets.set_rate(rate);
+            targets.choose_next_step(holder, start);
+            targets.record_status(holder, create_credit(100_000), &[], start);
+            targets.choose_next_step(holder, start + STALL_TIMEOUT);
+            targets.record_status(other, create_credit(0), &[], start + STALL_TIMEOUT);
+            assert_eq!(targets.is_running(holder), is_lead);
+        }
+    }
+
+    #[test]
+    fn path_that_was_too_slow_is_called_last_despite_its_lead() {
+        let ((nodes, mut targets), start) = (create_targets(), Instant::now());
+        let [holder, other] = [0, 1].map(|index| nodes[index].principal);
+        targets.set_rate(0.0);
+        targets.choose_next_step(holder, start);
+        targets.record_status(holder, create_credit(100_000), &[], start);
+        assert!(targets.record_slow_path(holder) && !targets.record_slow_path(holder));
+        let now = start + STALL_TIMEOUT;
+        targets.choose_next_step(holder, now);
+        targets.record_status(other, create_credit(0), &[], now);
+        let calls = list_calls(&nodes, &mut targets, now);
+        assert_eq!(Vec::from_iter(calls.iter().map(|it| it.0)), [2, 5, 3, 4, 0]);
     }
 
     #[test]
@@ -421,7 +552,7 @@ mod tests {
         for node in &nodes[..4] {
             let step = targets.choose_next_step(nodes[5].principal, now);
             assert_eq!(step, NextStep::Call(node.clone()));
-            targets.record_failure(node.principal);
+            targets.record_failure(node.principal, true, now);
         }
         assert_eq!(
             targets.choose_next_step(nodes[5].principal, now),

@@ -32,6 +32,9 @@ pub struct Upload {
     pub unreachable_nodes: Vec<Principal>,
     /// Whether the sender, a node, asks for the verdict of the receiver's site.
     pub needs_verdict: bool,
+    /// Whether the sender sends nothing before the first [`Credit`], because the node may have the start of the
+    /// body. It is valid only if `length` exceeds [`EAGER_BYTES`].
+    pub awaits_credit: bool,
 }
 
 impl Upload {
@@ -43,6 +46,7 @@ impl Upload {
             is_restart: false,
             unreachable_nodes: Vec::new(),
             needs_verdict: false,
+            awaits_credit: false,
         }
     }
 }
@@ -85,6 +89,9 @@ pub struct Credit {
     pub received_bytes: u64,
     /// For how long the node has been waiting for the sender's next byte.
     pub idle_ms: u32,
+    /// Whether the chunks begin at `start_offset`, without the eager bytes. It confirms [`Upload::awaits_credit`],
+    /// which a node of release 0.3 ignores.
+    pub omits_eager_bytes: bool,
 }
 
 proofgate_core::include_conversions!("upload");

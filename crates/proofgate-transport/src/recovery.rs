@@ -130,6 +130,12 @@ impl ConnectionHandle<'_> {
         false
     }
 
+    /// Closes the connection, which fails its calls and discards the bytes that it has not sent.
+    pub fn close_connection(&self) {
+        self.connection.activity.retire();
+        self.connection.task.abort();
+    }
+
     /// Returns once the connection is replaced, because it is silent after `expected_duration`. One that has been
     /// idle is also checked at the start, so that a long poll does not wait on it in vain.
     async fn replace_when_overdue(&self, expected_duration: Duration) {

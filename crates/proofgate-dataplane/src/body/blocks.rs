@@ -3,9 +3,13 @@
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes};
-use proofgate_proto::upload::EAGER_BYTES;
 
-use super::{layout::PREFIX_BYTES, segment::Segment};
+use super::{
+    Record,
+    budget::Budget,
+    layout::PREFIX_BYTES,
+    partial::{Entry, IncompleteBlock},
+};
 use crate::pages::Pages;
 
 /// A whole block.
@@ -17,31 +21,46 @@ pub(super) struct Block {
 }
 
 pub(super) struct BlockAssembler {
-    segment: Arc<Segment>,
+    record: Arc<Record>,
+    /// Where the incomplete block is kept on drop, if the sender is the bank.
+    retention: Option<(Arc<Entry>, Arc<Budget>)>,
     /// The index of the next block.
     index: usize,
     /// That block's pages, and the number of payload bytes in them.
     partial: Option<(Pages, usize)>,
     unread: Bytes,
-    /// The sender has sent its eager bytes without knowing that they are on disk.
+    /// The number of bytes of the body that the node had before this transfer.
+    pub start_offset: usize,
+    /// The sender has sent its eager bytes without knowing that the node has them.
     duplicate_count: usize,
 }
 
 impl BlockAssembler {
-    /// Starts at block `index`.
-    pub fn new(segment: Arc<Segment>, index: usize) -> Self {
+    /// Starts after the written blocks of `record`, and after the incomplete block in `retention`. The sender begins
+    /// with the first `eager_count` bytes of the body.
+    pub fn new(
+        record: Arc<Record>,
+        retention: Option<(Arc<Entry>, Arc<Budget>)>,
+        eager_count: usize,
+    ) -> Self {
+        let unread = (retention.as_ref())
+            .and_then(|(entry, _)| entry.take_incomplete_block(&record))
+            .unwrap_or_default();
+        let start_offset = record.count_written_bytes() + unread.len();
         Self {
-            duplicate_count: EAGER_BYTES.min(segment.layout.count_payload_bytes(index)),
-            segment,
-            index,
+            index: record.count_written_blocks(),
+            record,
+            retention,
             partial: None,
-            unread: Bytes::new(),
+            unread,
+            start_offset,
+            duplicate_count: eager_count.min(start_offset),
         }
     }
 
     /// Returns whether the last block has been taken.
     pub fn is_complete(&self) -> bool {
-        self.index == self.segment.layout.count_blocks()
+        self.index == self.record.segment.layout.count_blocks()
     }
 
     /// Returns whether bytes have arrived that are in no block yet.
@@ -60,10 +79,16 @@ impl BlockAssembler {
 
     /// Returns the next block of an incomplete record, or `None` if it needs a further piece.
     pub fn take_block(&mut self) -> Option<Block> {
-        let start = if self.index == 0 { PREFIX_BYTES } else { 0 };
-        let end = start + self.segment.layout.get_payload_range(self.index).len();
+        let start = self.get_payload_start();
+        let end = start
+            + self
+                .record
+                .segment
+                .layout
+                .get_payload_range(self.index)
+                .len();
         let (mut pages, filled_count) = self.partial.take().unwrap_or_else(|| {
-            let mut pages = self.segment.pool.take_pages(end);
+            let mut pages = self.record.segment.pool.take_pages(end);
             pages[..start].fill(0);
             pages[end..].fill(0);
             (pages, 0)
@@ -82,5 +107,26 @@ impl BlockAssembler {
             payload: pages.slice(start..end),
             pages,
         })
+    }
+
+    /// Returns the offset of the payload in the pages of the next block.
+    fn get_payload_start(&self) -> usize {
+        if self.index == 0 { PREFIX_BYTES } else { 0 }
+    }
+}
+
+/// On a crowded link a block takes many seconds, so a bank that reconnects as often would never complete one.
+impl Drop for BlockAssembler {
+    fn drop(&mut self) {
+        if let Some((entry, budget)) = &self.retention
+            && let Some((pages, filled_count @ 1..)) = &self.partial
+        {
+            let payload = &pages[self.get_payload_start()..][..*filled_count];
+            *entry.incomplete_block.lock() = Some(IncompleteBlock {
+                record: Arc::downgrade(&self.record),
+                index: self.index,
+                payload: budget.retain_bytes(Bytes::copy_from_slice(payload)),
+            });
+        }
     }
 }

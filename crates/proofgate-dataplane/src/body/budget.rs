@@ -10,6 +10,8 @@
 //! A node cannot tell slow senders from its own congested link. So slow transfers may keep all but the headroom,
 //! and complete however slow the link is. In the headroom they give way, so that none can keep a fast sender out.
 //! A bank with a high penalty keeps no memory from a waiter whose wait would count as a backlog of the service.
+//!
+//! Memory that no transfer needs retains the incomplete blocks of interrupted uploads. The oldest is evicted first.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -17,6 +19,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use proofgate_core::BankId;
 use tokio::{sync::oneshot, time::Instant};
@@ -63,6 +66,10 @@ struct State {
     /// The latest round of any transfer. The penalties are of that round.
     round: u64,
     senders: HashMap<Sender, SenderUsage>,
+    /// The key is the number of the arrival.
+    retained: BTreeMap<u64, Bytes>,
+    /// The total length of `retained`. It is not part of `used_bytes`.
+    retained_bytes: usize,
 }
 
 #[derive(Default)]
@@ -99,6 +106,9 @@ pub(super) struct Reservation {
     /// Whether it counts in `slow_bytes`.
     is_slow: bool,
 }
+
+/// Bytes in spare memory, which may be evicted at any time. They are freed on drop.
+pub(super) struct RetainedBytes(Arc<Budget>, u64);
 
 /// Withdraws a waiter on drop.
 struct WaitingGuard<'a>(&'a Arc<Budget>, (Duration, u64));
@@ -188,6 +198,16 @@ impl Budget {
         reservation.await.expect("only its guard drops a waiter")
     }
 
+    /// Keeps `bytes` until a transfer or later bytes need their memory.
+    pub fn retain_bytes(self: &Arc<Self>, bytes: Bytes) -> RetainedBytes {
+        self.update_state(|state| {
+            state.arrival_count += 1;
+            state.retained_bytes += bytes.len();
+            state.retained.insert(state.arrival_count, bytes);
+            RetainedBytes(self.clone(), state.arrival_count)
+        })
+    }
+
     /// Runs `update`, and then serves the waiters for which there is memory.
     fn update_state<T>(self: &Arc<Self>, update: impl FnOnce(&mut State) -> T) -> T {
         let (mut guard, mut grants) = (self.state.lock(), Vec::new());
@@ -219,6 +239,11 @@ impl Budget {
                 is_slow: false,
             };
             grants.push((responder, reservation));
+        }
+        while state.used_bytes + state.retained_bytes > self.capacity_bytes
+            && let Some((_, bytes)) = state.retained.pop_first()
+        {
+            state.retained_bytes -= bytes.len();
         }
         // A reservation whose receiver is gone is dropped, which takes the lock.
         drop(guard);
@@ -299,6 +324,22 @@ impl Drop for Reservation {
             usage.reservation_count -= 1;
             usage.penalty += self.compute_penalty(state.contended_time.0);
         });
+    }
+}
+
+impl RetainedBytes {
+    /// Removes the bytes from the budget, and returns them unless they were evicted.
+    pub fn take_bytes(&self) -> Option<Bytes> {
+        let mut state = self.0.state.lock();
+        let bytes = state.retained.remove(&self.1)?;
+        state.retained_bytes -= bytes.len();
+        Some(bytes)
+    }
+}
+
+impl Drop for RetainedBytes {
+    fn drop(&mut self) {
+        self.take_bytes();
     }
 }
 
@@ -401,6 +442,17 @@ mod tests {
         assert_eq!(count_kept(&mut reservations), 6);
         reservations.remove(0);
         assert_eq!(count_kept(&mut reservations), 6);
+    }
+
+    #[tokio::test]
+    async fn retained_bytes_are_evicted_for_a_transfer_oldest_first() {
+        let budget = Budget::new(MIN_BYTES + 2 * BLOCK_BYTES);
+        let retain_block = |_| budget.retain_bytes(vec![0; BLOCK_BYTES].into());
+        let retained = [0, 1, 2].map(retain_block);
+        drop(retain_block(3));
+        let _reservation = budget.reserve(create_request(1)).now_or_never().unwrap();
+        let is_kept = retained.map(|it| it.take_bytes().is_some());
+        assert_eq!(is_kept, [false, true, true]);
     }
 
     #[tokio::test]

@@ -6,8 +6,8 @@
 //!                          '------block--> RecordReader --> send_body --Upload--> the next holder
 //! ```
 //!
-//! A transfer holds one block and its window in memory. The blocks on disk are its only other state, so any later
-//! transfer of the same body continues after them, whoever sends it.
+//! A transfer holds one block and its window in memory. Any later transfer of the same body continues after
+//! the blocks on disk, whoever sends it. A bank also continues its incomplete block, if spare memory has retained it.
 
 mod blocks;
 mod budget;

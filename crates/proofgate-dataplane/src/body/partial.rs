@@ -1,16 +1,17 @@
 //! What the transfers of one body share, so that each continues where the previous one stopped.
 
 use std::{
-    sync::{Arc, atomic::AtomicBool},
+    sync::{Arc, Weak, atomic::AtomicBool},
     time::Duration,
 };
 
+use bytes::Bytes;
 use tokio::{
     sync::{Mutex, watch},
     time::Instant,
 };
 
-use super::Record;
+use super::{Record, budget::RetainedBytes};
 
 /// What the transfers of one body share. One of them writes at a time.
 #[derive(Default)]
@@ -21,6 +22,25 @@ pub(super) struct Entry {
     /// Whether the bank has made this node repeat work on the body. It could do so for ever, so no later
     /// wait of the body shows a backlog.
     pub(super) is_disrupted: AtomicBool,
+    /// What the bank's latest upload had received of its last block. Copies neither read nor replace it.
+    pub(super) incomplete_block: parking_lot::Mutex<Option<IncompleteBlock>>,
+}
+
+/// The start of the payload of block `index` of `record`.
+pub(super) struct IncompleteBlock {
+    pub(super) record: Weak<Record>,
+    pub(super) index: usize,
+    pub(super) payload: RetainedBytes,
+}
+
+impl Entry {
+    /// Removes the incomplete block, and returns its bytes if they follow the written blocks of `record`.
+    pub(super) fn take_incomplete_block(&self, record: &Arc<Record>) -> Option<Bytes> {
+        let block = self.incomplete_block.lock().take()?;
+        let is_next = block.record.ptr_eq(&Arc::downgrade(record))
+            && block.index == record.count_written_blocks();
+        block.payload.take_bytes().filter(|_| is_next)
+    }
 }
 
 #[derive(Default)]

@@ -177,17 +177,12 @@ impl Receiver {
         transfer: &Transfer,
     ) -> Result<Received, ReceiveError> {
         transfer.set_entry(self.entry.clone());
-        let start_offset = self.record.count_written_bytes() as u64;
-        let map_error = |error| {
-            if matches!(error, ReceiveError::Mismatch(_)) {
-                transfer.mark_disrupted();
-            }
-            map_resumed_error(error, start_offset)
-        };
+        let written_bytes = self.record.count_written_bytes() as u64;
         let mut credit = Credit {
-            start_offset,
-            written_bytes: start_offset,
-            limit: start_offset,
+            start_offset: written_bytes,
+            written_bytes,
+            limit: written_bytes,
+            omits_eager_bytes: transfer.omits_eager_bytes,
             ..Credit::default()
         };
         let Some(mut writer) = self.writer.take() else {
@@ -196,8 +191,19 @@ impl Receiver {
         };
         let bodies = writer.bodies.clone();
         let (layout, length) = (bodies.segment.layout, bodies.segment.layout.payload_length);
-        let mut assembler =
-            BlockAssembler::new(bodies.segment.clone(), self.record.count_written_blocks());
+        // A small body is always sent whole.
+        let retention = (self.origin == Origin::Bank && length > EAGER_BYTES)
+            .then(|| (self.entry.clone(), bodies.resources.budget.clone()));
+        let eager_count = EAGER_BYTES * usize::from(!transfer.omits_eager_bytes);
+        let mut assembler = BlockAssembler::new(self.record.clone(), retention, eager_count);
+        let start_offset = assembler.start_offset as u64;
+        credit.start_offset = start_offset;
+        let map_error = |error| {
+            if matches!(error, ReceiveError::Mismatch(_)) {
+                transfer.mark_disrupted();
+            }
+            map_resumed_error(error, start_offset)
+        };
         while !assembler.is_complete() {
             let block_count = self.record.count_written_blocks();
             let range = layout.get_payload_range(block_count);

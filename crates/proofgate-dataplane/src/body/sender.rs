@@ -185,7 +185,7 @@ pub async fn call_upload(
     mut observe: impl FnMut(&UploadStatus) + Send,
 ) -> Result<UploadStatus, Status> {
     let (credit_sender, credits) = watch::channel(None);
-    let chunks = stream_chunks(reader, request.length as usize, credits);
+    let chunks = stream_chunks(reader, &request, credits);
     let observe = |status: &UploadStatus| {
         observe(status);
         if let UploadStatus::InProgress { credit, .. } = status {
@@ -195,17 +195,22 @@ pub async fn call_upload(
     (client.exchange(target, request, chunks, Duration::MAX, observe)).await
 }
 
-/// Yields the eager bytes, and then the bytes that `credits` ask for.
-fn stream_chunks(
-    reader: impl BodyReader,
-    length: usize,
+/// Yields the eager bytes, unless the node omits them, and then the bytes that `credits` ask for.
+fn stream_chunks<R: BodyReader>(
+    reader: R,
+    request: &Upload,
     credits: watch::Receiver<Option<Credit>>,
-) -> impl Stream<Item = Bytes> + Send {
+) -> impl Stream<Item = Bytes> + Send + use<R> {
+    let (length, awaits_credit) = (request.length as usize, request.awaits_credit);
     let state = (reader, credits, 0, Bytes::new());
     stream::unfold(
         state,
         move |(mut reader, mut credits, mut offset, mut unsent)| async move {
             let mut limit = EAGER_BYTES.min(length);
+            if awaits_credit && (*credits.wait_for(Option::is_some).await.ok()?)?.omits_eager_bytes
+            {
+                limit = 0;
+            }
             if (limit..length).contains(&offset) {
                 let is_open =
                     |credit: &Credit| credit.limit > credit.start_offset.max(offset as u64);

@@ -21,6 +21,8 @@ const FRAMING_RATIO: usize = 16;
 pub struct Transfer {
     statuses: InterimSender<Upload>,
     unread_limit: UnreadLimit,
+    /// Whether the sender's chunks begin at the offset of the first credit.
+    pub(super) omits_eager_bytes: bool,
     state: Mutex<State>,
 }
 
@@ -73,9 +75,10 @@ pub struct TransferSample {
 }
 
 impl Transfer {
-    /// Starts to track the call that `chunks` belongs to.
-    pub fn new(chunks: &ChunkReader) -> Self {
+    /// Starts to track the call of `upload`, to which `chunks` belongs.
+    pub fn new(upload: &Upload, chunks: &ChunkReader) -> Self {
         Self {
+            omits_eager_bytes: upload.awaits_credit,
             statuses: chunks.get_interim_sender(),
             unread_limit: chunks.get_unread_limit(),
             state: Mutex::new(State {
@@ -171,7 +174,8 @@ impl Transfer {
         let credited_bytes = credit.limit.saturating_sub(credit.written_bytes) as usize;
         (self.unread_limit).set_limit(credited_bytes + credited_bytes / FRAMING_RATIO);
         let mut state = self.state.lock();
-        state.received_bytes = state.received_bytes.max(credit.written_bytes);
+        state.received_bytes =
+            (state.received_bytes).max(credit.written_bytes.max(credit.start_offset));
         state.credit = Some(credit);
     }
 

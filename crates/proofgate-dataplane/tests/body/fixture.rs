@@ -225,7 +225,7 @@ async fn handle_upload(
     mut chunks: ChunkReader,
 ) -> Result<UploadStatus, Status> {
     node.call_count.fetch_add(1, SeqCst);
-    let transfer = Transfer::new(&chunks);
+    let transfer = Transfer::new(&upload, &chunks);
     let origin = if peer.principal == BANK {
         Origin::Bank
     } else {

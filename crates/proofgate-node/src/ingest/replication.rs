@@ -240,6 +240,7 @@ impl UploadPlan for CopyPlan {
         let upload = Upload {
             needs_verdict: holder_number <= view.verdict_site_count as usize
                 || holder_number > view.get_copy_count(),
+            awaits_credit: false,
             ..self.upload.clone()
         };
         (upload, RecordReader::new(&self.bodies, &self.record))
