@@ -20,7 +20,7 @@ use tokio::time::Instant;
 const FALLBACK_INDEX: usize = 2;
 /// Limits the partners that a node can add.
 const MAX_TARGET_COUNT: usize = 24;
-/// A node that has a lead is called again this long after its first error, and twice as long after each further one.
+/// A node that has a lead is called again this long after an error. The delay doubles while it makes no progress.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_RETRY_DOUBLING_COUNT: u32 = 6;
 /// A lead is worth a further call if the bank needs this long to send it again, or if it is a whole block.
@@ -46,7 +46,8 @@ struct Target {
     is_fallback: bool,
     /// Whether the body would miss its window on the path to the node.
     is_too_slow: bool,
-    failure_count: u32,
+    /// The number of errors since the node last gained a lead's worth of bytes, and its bytes at the latest one.
+    failures: (u32, u64),
     state: CallState,
 }
 
@@ -130,7 +131,7 @@ impl UploadTargets {
             (self.targets.iter().filter_map(Target::get_stall_time)).collect();
         let latest = stall_times.iter().max().copied();
         if let Some(time) = latest.filter(|&time| now < time) {
-            return match self.find_uncalled_leader(now) {
+            return match self.find_node_with_lead(now) {
                 Some(index) => self.start_call(index, now + UPLOAD_HEDGE_INTERVAL),
                 None => NextStep::WaitUntil(time),
             };
@@ -165,7 +166,7 @@ impl UploadTargets {
     }
 
     /// Finds a node that has a lead over the one that answers, and that may be called now.
-    fn find_uncalled_leader(&self, now: Instant) -> Option<usize> {
+    fn find_node_with_lead(&self, now: Instant) -> Option<usize> {
         let current = self.targets.iter().find(|it| it.is_answering(now))?;
         self.targets.iter().position(|target| {
             let is_due = match target.state {
@@ -266,11 +267,15 @@ impl UploadTargets {
     /// Records that `node` has answered with an error. Unless it `may_resume`, this upload never calls it again.
     pub fn record_failure(&mut self, node: Principal, may_resume: bool, now: Instant) {
         if let Some(index) = self.find_running(node) {
+            let (failure_count, failed_at_bytes) = self.targets[index].failures;
+            let has_progressed = self.has_lead(&self.targets[index], failed_at_bytes);
+            let failure_count = if has_progressed { 0 } else { failure_count };
+            let delay = RETRY_DELAY * (1 << failure_count.min(MAX_RETRY_DOUBLING_COUNT));
             let target = &mut self.targets[index];
-            let delay = RETRY_DELAY * (1 << target.failure_count.min(MAX_RETRY_DOUBLING_COUNT));
-            let retry_at = may_resume.then(|| now + delay);
-            target.state = CallState::Failed { retry_at };
-            target.failure_count += 1;
+            target.failures = (failure_count + 1, target.held_bytes);
+            target.state = CallState::Failed {
+                retry_at: may_resume.then(|| now + delay),
+            };
         }
     }
 
@@ -352,7 +357,7 @@ impl Target {
             held_bytes,
             is_fallback,
             is_too_slow: false,
-            failure_count: 0,
+            failures: (0, 0),
             state: CallState::Idle,
         }
     }
@@ -504,6 +509,13 @@ mod tests {
         assert!(targets.is_running(holder) && targets.is_running(other));
         targets.record_status(holder, create_credit(900_000), &[], now);
         assert!(targets.is_running(holder) && !targets.is_running(other));
+        // After progress, the next error has the first delay again.
+        targets.record_status(holder, create_credit(1_200_000), &[], now);
+        targets.record_failure(holder, true, now);
+        targets.choose_next_step(holder, now);
+        targets.record_status(other, create_credit(1_000), &[], now);
+        let step = targets.choose_next_step(holder, now + RETRY_DELAY);
+        assert_eq!(step, NextStep::Call(nodes[0].clone()));
     }
 
     #[test]

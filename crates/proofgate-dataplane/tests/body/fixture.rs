@@ -55,6 +55,10 @@ pub struct Node {
     pub call_count: AtomicUsize,
     /// The record of the latest transfer.
     pub record: Mutex<Option<Arc<Record>>>,
+    /// The latest transfer from the bank.
+    transfer: Mutex<Option<Arc<Transfer>>>,
+    /// Whether it ignores `Upload::awaits_credit`, as release 0.3 does.
+    pub expects_eager_bytes: AtomicBool,
     partner: Option<Endpoint>,
     client: Client,
 }
@@ -157,6 +161,8 @@ impl Fixture {
             is_silent: false.into(),
             call_count: 0.into(),
             record: Mutex::default(),
+            transfer: Mutex::default(),
+            expects_eager_bytes: false.into(),
             partner: partner.map(|partner| partner.endpoint.clone()),
             client: Client::new(&identity, None),
         });
@@ -191,6 +197,44 @@ impl Fixture {
         send_body(&self.client, &plan, 1).await.map(drop)
     }
 
+    /// Makes one call to `node`, which may wait for its credit.
+    pub async fn call_node(
+        &self,
+        submission: &Submission,
+        body: &GatedBody,
+        node: &Node,
+        awaits_credit: bool,
+    ) -> Result<UploadStatus, Status> {
+        let request = Upload {
+            awaits_credit,
+            ..Upload::new(submission.header.clone(), submission.body.len() as u64)
+        };
+        call_upload(&self.client, &node.endpoint, request, body.clone(), |_| {}).await
+    }
+
+    /// Uploads the first `byte_count` bytes of `body` to `node`, and disconnects.
+    pub async fn upload_prefix(
+        &self,
+        submission: &Submission,
+        body: &Bytes,
+        node: &Node,
+        byte_count: usize,
+    ) {
+        let body = GatedBody::new(body, byte_count);
+        let has_bytes = || {
+            (node.transfer.lock().as_ref())
+                .is_some_and(|it| it.count_received_bytes() == byte_count as u64)
+        };
+        let has_blocks = || {
+            (node.record.lock().as_ref())
+                .is_some_and(|it| it.count_written_bytes() + BLOCK_BYTES > byte_count)
+        };
+        tokio::select! {
+            result = self.call_node(submission, &body, node, true) => panic!("{result:?}"),
+            () = wait_until(|| has_bytes() && has_blocks()) => {}
+        }
+    }
+
     /// Uploads the start of `body` to `node`, and disconnects once each of `holders` has written two blocks.
     pub async fn upload_start(&self, submission: &Submission, body: &Bytes, holders: &[&Node]) {
         let body = GatedBody::new(body, 2 * BLOCK_BYTES);
@@ -221,12 +265,14 @@ impl Node {
 async fn handle_upload(
     node: Arc<Node>,
     peer: Peer,
-    upload: Upload,
+    mut upload: Upload,
     mut chunks: ChunkReader,
 ) -> Result<UploadStatus, Status> {
     node.call_count.fetch_add(1, SeqCst);
-    let transfer = Transfer::new(&upload, &chunks);
+    upload.awaits_credit &= !node.expects_eager_bytes.load(SeqCst);
+    let transfer = Arc::new(Transfer::new(&upload, &chunks));
     let origin = if peer.principal == BANK {
+        *node.transfer.lock() = Some(transfer.clone());
         Origin::Bank
     } else {
         Origin::Node

@@ -36,6 +36,50 @@ async fn upload_resumes_at_the_same_node_or_at_its_partner() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn upload_resumes_inside_a_block_and_omits_the_eager_bytes_if_both_sides_can() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    for (awaits_credit, expects_eager_bytes) in [(true, false), (true, true), (false, false)] {
+        node.expects_eager_bytes.store(expects_eager_bytes, SeqCst);
+        for offset in [50_000, 200_000, BLOCK_BYTES + 50_000] {
+            let submission = fixture.create_submission();
+            for byte_count in [offset - 1_000, offset] {
+                (fixture.upload_prefix(&submission, &submission.body, &node, byte_count)).await;
+            }
+            let body = GatedBody::new(&submission.body, usize::MAX);
+            (fixture
+                .call_node(&submission, &body, &node, awaits_credit)
+                .await)
+                .unwrap();
+            assert!(node.read_whole(&submission).unwrap() == submission.body);
+            // The sender reads up to one chunk beyond the eager bytes.
+            let max_repeated_count = match awaits_credit && !expects_eager_bytes {
+                true => 0,
+                false => offset.min(EAGER_BYTES + 10_007),
+            };
+            let repeated_count = body.sent_count.load(SeqCst) + offset - submission.body.len();
+            assert!(
+                repeated_count <= max_repeated_count,
+                "{repeated_count} of {offset} bytes"
+            );
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wrong_incomplete_block_is_discarded_without_blame() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let (submission, targets) = (fixture.create_submission(), [&*node]);
+    let wrong_start = flip_bit(&submission.body, 0);
+    (fixture.upload_prefix(&submission, &wrong_start, &node, 1_000)).await;
+    let result = fixture.upload(&submission, &targets).await;
+    assert_eq!(result.unwrap_err().code(), Code::Aborted);
+    fixture.upload(&submission, &targets).await.unwrap();
+    assert!(node.read_whole(&submission).unwrap() == submission.body);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn silent_node_is_replaced_by_its_partner_which_has_the_start() {
     let fixture = Fixture::new(LARGE_DIMENSION);
     let partner = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;

@@ -1,4 +1,4 @@
-//! The link between a bank and all nodes is congested, so that each connection pauses regularly.
+//! The link between a bank and all nodes is congested, so that each connection pauses or breaks regularly.
 
 use std::time::Duration;
 
@@ -26,5 +26,22 @@ async fn upload_outlasts_a_long_pause_in_each_block() {
         sent_bytes < MAX_BODY_COUNT * body_length,
         "{sent_bytes} bytes were sent for a body of {body_length}"
     );
+    cluster.assert_no_exits();
+}
+
+/// No connection carries a block, or even the eager bytes.
+#[tokio::test]
+async fn upload_completes_on_connections_that_each_carry_a_third_of_a_block() {
+    let mut setup = Setup::new(3, 3);
+    (setup.dimension, setup.settings.duration) = (200_000, Duration::from_secs(600));
+    let cluster = Cluster::start(setup).await;
+    cluster.open_round().await;
+    let link = BankLink::start().await;
+    let bank = link.open_bank(&cluster, 1);
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16; 200_000]).await.unwrap();
+    link.state.lock().max_connection_bytes = Some(80_000);
+    let send = run_with_timeout("a receipt", bank.send(&prepared));
+    send.await.unwrap();
     cluster.assert_no_exits();
 }

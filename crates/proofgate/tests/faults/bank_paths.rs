@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use proofgate_core::Role;
-use tokio::time::sleep;
 
 use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_for, wait_until};
 
@@ -13,17 +12,15 @@ enum PathFault {
     BlackHole,
     BlackHoleDuringCall,
     Congestion,
+    /// The bank's first node is unreachable, and the path to its second is congested.
+    CongestionAfterMove,
 }
 
 define_tests! {
     upload_leaves_a_path_that_drops_its_request: leave_path(PathFault::BlackHole);
     upload_leaves_a_path_that_is_too_slow_for_the_body_window: leave_path(PathFault::Congestion);
-}
-
-#[tokio::test]
-#[should_panic(expected = "known issue: the upload stays on a path that drops large packets")]
-async fn known_issue_upload_leaves_a_path_that_drops_large_packets() {
-    leave_path(PathFault::BlackHoleDuringCall).await;
+    upload_leaves_a_path_that_drops_large_packets: leave_path(PathFault::BlackHoleDuringCall);
+    upload_that_has_moved_leaves_a_path_that_is_too_slow: leave_path(PathFault::CongestionAfterMove);
 }
 
 /// The clock is held. The congested path needs 20 s for the body, whose window ends after about 7 s.
@@ -37,12 +34,14 @@ async fn leave_path(fault: PathFault) {
     let round = bank.await_next_round().await.unwrap();
     let prepared = bank.prepare(&round, vec![1_i16; 300_000]).await.unwrap();
     let session = bank.get_session();
-    let target = wait_for("a placement on ingest nodes", async || {
+    let targets = wait_for("a placement on ingest nodes", async || {
         let targets = session.get_round().await.unwrap().upload_targets;
-        (targets.into_iter().next()).filter(|it| it.principal.role == Role::Ingest)
+        let is_ingest =
+            |index: usize| (targets.get(index)).is_some_and(|it| it.principal.role == Role::Ingest);
+        (is_ingest(0) && is_ingest(1)).then_some(targets)
     })
     .await;
-    let address = Some(target.address.clone());
+    let address = Some(targets[0].address.clone());
     let send = run_with_timeout("a receipt", bank.send(&prepared));
     match fault {
         PathFault::BlackHole => {
@@ -54,15 +53,16 @@ async fn leave_path(fault: PathFault) {
                 let has_sent_block = async || link.state.lock().sent_bytes > 300_000;
                 wait_until("the first block", has_sent_block).await;
                 link.state.lock().black_hole_address = address;
-                sleep(Duration::from_secs(10)).await;
             };
-            tokio::select! {
-                result = send => result,
-                () = start_black_hole => panic!("known issue: the upload stays on a path that drops large packets"),
-            }
+            tokio::join!(send, start_black_hole).0
         }
         PathFault::Congestion => {
             link.state.lock().congested_address = address;
+            send.await
+        }
+        PathFault::CongestionAfterMove => {
+            link.state.lock().blocked_addresses.extend(address);
+            link.state.lock().congested_address = Some(targets[1].address.clone());
             send.await
         }
     }

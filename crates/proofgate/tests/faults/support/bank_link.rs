@@ -43,6 +43,8 @@ pub struct LinkState {
     pub sent_bytes: usize,
     /// Each connection pauses for this time whenever it has sent this many further bytes, as after a lost packet.
     pub periodic_pause: Option<(Duration, usize)>,
+    /// Each connection is reset once it has sent this many bytes.
+    pub max_connection_bytes: Option<usize>,
     /// The connections with a smaller index have been dropped.
     first_live_index: usize,
     connection_count: usize,
@@ -158,18 +160,20 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
         get_time_per_byte() * length as u32 + pause.map_or(Duration::ZERO, |it| it.0)
     };
     let round_trip = state.lock().round_trip;
+    let is_reset =
+        |offset| (state.lock().max_connection_bytes).is_some_and(|limit| offset >= limit);
     tokio::try_join!(
         forward_bytes(
             client_reader,
             server_writer,
-            passes_upstream,
+            (passes_upstream, is_reset),
             get_send_time,
             Duration::ZERO
         ),
         forward_bytes(
             server_reader,
             client_writer,
-            passes_downstream,
+            (passes_downstream, |_| false),
             |_, _| Duration::ZERO,
             round_trip
         )
@@ -180,7 +184,7 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
 async fn forward_bytes(
     mut reader: impl AsyncRead + Unpin,
     mut writer: impl AsyncWrite + Unpin,
-    passes: impl Fn(usize) -> bool,
+    (passes, is_reset): (impl Fn(usize) -> bool, impl Fn(usize) -> bool),
     get_send_time: impl Fn(usize, usize) -> Duration,
     delay: Duration,
 ) -> std::io::Result<()> {
@@ -191,6 +195,7 @@ async fn forward_bytes(
             match reader.read(&mut buffer).await? {
                 length if !passes(length) => return std::future::pending().await,
                 0 => return Ok(()),
+                _ if is_reset(offset) => return Err(std::io::ErrorKind::ConnectionReset.into()),
                 length => {
                     _ = sender.send((Instant::now() + delay, buffer[..length].to_vec()));
                     sleep(get_send_time(offset, length)).await;
