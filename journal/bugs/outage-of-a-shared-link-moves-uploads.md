@@ -5,7 +5,7 @@ Found by a model tester. 16 banks shared 3.5 Mbit/s, and needed 43 s of a round 
 **Cause.** Two rules that 0.3 lacks moved uploads to other nodes: `TooSlow`, for a rate that would miss the body window, and `Blocked`, for a call that had delivered nothing. Each move repeats
 up to one block, which on a shared link slows the other banks too. Disabling each rule showed that `TooSlow` cost most.
 
-**Fix.** `Blocked` is removed, which reopens [upload-stays-on-a-black-hole.md](upload-stays-on-a-black-hole.md). A pause replaces the connection as in 0.3, but its timeout grows to 32 s instead of 4 s.
+**Fix.** `Blocked` is removed, which reopened [upload-stays-on-a-black-hole.md](upload-stays-on-a-black-hole.md). A pause replaces the connection as in 0.3, but its timeout grows to 32 s instead of 4 s.
 Only the first call of an upload can be too slow, and only if twice its rate would miss the window, instead of 1.25 times.
 
 | Library, on a busy machine | Receipts of 16 | MB | Receipts of 30 banks on 3 Mbit/s, without an outage |
@@ -22,4 +22,4 @@ With the fix, 30 banks on 5 Mbit/s all had receipts after 62 s, in both runs.
 
 **Test.** None reproduces it: it needs TCP connections that compete on a shaped link, and even there half of the runs passed. `upload_flow::tests` pins the factor of 2.
 
-**Cost.** An upload stays on a slow path if it has reconnected, or if the path has over half the needed rate, as in 0.3.
+**Cost.** An upload stays on a slow path that has over half the needed rate, as in 0.3. The restriction to the first call was [lifted later](restarted-node-discards-uploads.md#a-slow-path-to-the-partner).

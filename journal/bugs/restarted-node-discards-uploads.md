@@ -6,13 +6,18 @@
 
 **Cause:** A restart forgets partial bodies. The bank's reconnection reached the new process, which answered, so the bank never called the partner that had its bytes.
 
-**Fix:** If a node starts again at offset 0, and both it and an idle node were known to have over a block more, the bank calls that node instead.
+**Fix:** The bank [calls every node that has a lead](short-outages-repeat-uploads.md) over the one that answers.
 
 **Cost:** one more call, if the partner has lost the bytes too.
 
-## Open
-
-A model tester showed that a bank whose path to the partner is slow (0.3 Mbit/s) now stays there, and gets `body_missing`: only an upload's first call can count as too slow. That already happened if the node was down for 1 s.
-The fix stays, since the old bug needed no second fault. Sampling the first call to each node is not tried, and there is no test.
-
 **Test:** `upload_targets::tests::node_that_has_lost_its_bytes_is_left_for_the_partner_once`.
+
+## A slow path to the partner
+
+A model tester showed that a bank whose path to the partner was slow (0.3 Mbit/s) then stayed there, and got `body_missing`.
+
+**Cause:** Only an upload's first call could count as too slow, because after an outage of a shared link every bank repeated a block and seemed slow.
+
+**Fix:** A reconnection no longer repeats a block, so the rate is sampled per node, over all calls. A gap of over 1 s between statuses discards the samples. The tester's bank leaves the partner after 5 s, and gets a receipt.
+
+**Test:** `bank_paths::upload_that_has_moved_leaves_a_path_that_is_too_slow`.

@@ -1,6 +1,6 @@
 # Upload stays on a black hole
 
-Open, as in 0.3. Found by a model tester. With large packets to one ingest node dropped, its banks got `body_missing` although seven nodes were reachable.
+Found by a model tester, and present in 0.3. With large packets to one ingest node dropped, its banks got `body_missing` although seven nodes were reachable.
 
 **Cause.** Each status renews the call, even one that says that no byte is arriving. The bank only reconnects to the same node.
 
@@ -10,7 +10,10 @@ Open, as in 0.3. Found by a model tester. With large packets to one ingest node 
 2. Only a call of which nothing had arrived counted as blocked. That still [repeated more bytes than 0.3 after an outage](outage-of-a-shared-link-moves-uploads.md). It also missed a black hole that begins during a call:
    a TLS handshake has a full-size packet too, so the replacement connection never opened.
 
-**Not tried.** Calling a further node once the replacement connection has failed to open for several seconds while statuses still arrive.
+**Fix.** A black hole is a path with a rate of 0, and needs no rule of its own. A pause of the bytes used to discard the samples of the rate, as an outage. Now only a pause of the statuses does.
+The tester's bank got its receipt after 9.1 s, against 4.1 s without the fault.
 
-**Test.** `bank_paths::known_issue_upload_leaves_a_path_that_drops_large_packets`. The earlier test began the black hole before the call, and passes without either attempt.
+**Cost.** The path is left only after two samples: about a fifth of the remaining time, and at least 3 s.
+
+**Test.** `bank_paths::upload_leaves_a_path_that_drops_large_packets`. The earlier test began the black hole before the call, and passes without either attempt.
 It remains as `upload_leaves_a_path_that_drops_its_request`.
