@@ -10,7 +10,7 @@
 
 **Cost:** one more call, if the partner has lost the bytes too.
 
-**Test:** `upload_targets::tests::node_that_has_lost_its_bytes_is_left_for_the_partner_once`.
+**Test:** `upload_targets::tests::node_that_has_lost_its_bytes_is_left_if_the_partner_has_them`.
 
 ## A slow path to the partner
 

@@ -448,17 +448,22 @@ mod tests {
     }
 
     #[test]
-    fn node_that_has_lost_its_bytes_is_left_for_the_partner_once() {
-        let ((nodes, mut targets), now) = (create_targets(), Instant::now());
-        let [holder, partner] = [0, 3].map(|index| nodes[index].principal);
-        targets.choose_next_step(holder, now);
-        targets.record_status(holder, create_credit(900_000), &nodes[3..4], now);
-        targets.record_disconnection(holder, now);
-        targets.record_status(holder, create_credit(0), &nodes[3..4], now);
-        let step = targets.choose_next_step(holder, now);
-        assert_eq!(step, NextStep::Call(nodes[3].clone()));
-        targets.record_status(partner, create_credit(0), &nodes[..1], now);
-        assert!(targets.is_running(partner) && !targets.is_running(holder));
+    fn node_that_has_lost_its_bytes_is_left_if_the_partner_has_them() {
+        for partner_bytes in [900_000, 0] {
+            let ((nodes, mut targets), now) = (create_targets(), Instant::now());
+            let [holder, partner] = [0, 3].map(|index| nodes[index].principal);
+            targets.choose_next_step(holder, now);
+            targets.record_status(holder, create_credit(900_000), &nodes[3..4], now);
+            targets.record_disconnection(holder, now);
+            targets.record_status(holder, create_credit(0), &nodes[3..4], now);
+            let step = targets.choose_next_step(holder, now);
+            assert_eq!(step, NextStep::Call(nodes[3].clone()));
+            targets.record_status(partner, create_credit(partner_bytes), &nodes[..1], now);
+            assert_eq!(targets.is_running(partner), partner_bytes > 0);
+            assert_eq!(targets.is_running(holder), partner_bytes == 0);
+            let step = targets.choose_next_step(holder, now);
+            assert_eq!(step, NextStep::WaitUntil(now + STALL_TIMEOUT));
+        }
     }
 
     /// Returns targets in which node 0 has failed with 900,000 bytes at `now`, and node 1 is called.
