@@ -519,7 +519,7 @@ impl LeaderConnection {
             })
         });
         let drained_nodes = (self.exclusions.read().iter())
-            .flat_map(|(_, exclusions)| exclusions.drained_nodes.iter().copied())
+            .flat_map(|(_, exclusions)| exclusions.list_drained_verifiers())
             .collect();
         self.state.send_replace(Arc::new(ReceivedView {
             decisions,

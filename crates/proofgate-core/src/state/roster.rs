@@ -46,6 +46,13 @@ pub struct Exclusions {
 }
 
 impl Exclusions {
+    /// Lists the drained nodes that verify nothing. A drained coordinator takes no bodies, but its fallback verifier
+    /// still runs, since a round may have no other.
+    pub fn list_drained_verifiers(&self) -> impl Iterator<Item = Principal> {
+        let drained = self.drained_nodes.iter().copied();
+        drained.filter(|node| node.role != crate::Role::Coordinator)
+    }
+
     /// Returns whether the holder of a certificate is locked out.
     pub fn is_revoked(&self, principal: Principal, key: PublicKey) -> bool {
         // A bank can have the public key of an operator or a node enrolled as its own.

@@ -32,6 +32,7 @@ mod corruption;
 mod crashes;
 mod cut_links;
 mod departures;
+mod drains;
 mod evicted_servers;
 mod eviction;
 mod eviction_under_load;

@@ -87,12 +87,7 @@ impl Leader {
             .round
             .as_ref()
             .filter(|round| round.get_number() == *number && queue.count_jobs() > 0)?;
-        if state
-            .roster
-            .exclusions
-            .drained_nodes
-            .contains(&verifier.node)
-        {
+        if (state.roster.exclusions.list_drained_verifiers()).any(|node| node == verifier.node) {
             return None;
         }
         let body_length = Body::get_length(&round.to_context().parameters);
