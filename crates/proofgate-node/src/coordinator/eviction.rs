@@ -200,9 +200,7 @@ impl Evictor {
             .route(self, Self::sign_receipts)
             .route(self, Self::freeze_signer)
             .route(self, Self::resolve_round)
-            .route(self, |evictor: Arc<Self>, _, InstallRestart(restart)| {
-                evictor.install_restart(restart)
-            })
+            .route(self, Self::confirm_restart)
             .route(self, |evictor: Arc<Self>, _, GetRestartOrder(epoch)| {
                 ready(Ok(evictor.find_restart(epoch).map(|it| it.order.clone())))
             })
@@ -267,6 +265,7 @@ impl Evictor {
             let transcript = match responder.is_suspended {
                 true => Transcript {
                     orders: Vec::new(),
+                    announcements: Vec::new(),
                     ..without_log.describe_state(false, |_| None).transcript
                 },
                 false => state.to_transcript(false),
@@ -364,6 +363,20 @@ impl Evictor {
         SignReceipts(certificate, changes): SignReceipts,
     ) -> Result<Signed<AcceptanceBatch>, Status> {
         (self.signer).run_step(|signer, _| signer.sign_receipts(&certificate, &changes))
+    }
+
+    /// Succeeds only once this coordinator runs on `restart`, so the operator repeats the call after the `exec`.
+    async fn confirm_restart(
+        self: Arc<Self>,
+        _: Peer,
+        InstallRestart(restart): InstallRestart,
+    ) -> Result<(), Status> {
+        if (self.restart.as_ref()).is_some_and(|installed| installed.order == restart.order) {
+            return Ok(());
+        }
+        self.install_restart(restart).await?;
+        let message = "another eviction has superseded this one; run the command again";
+        Err(Status::failed_precondition(message))
     }
 
     /// Returns only if this coordinator has no use for `restart`, or refuses it.

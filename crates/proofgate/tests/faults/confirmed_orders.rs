@@ -5,7 +5,7 @@ use proofgate_core::{BankId, CoordinatorId, Principal, state::Operation};
 
 use crate::{
     eviction::evict,
-    support::{Cluster, Setup},
+    support::{Cluster, Setup, run_with_timeout},
 };
 
 const REVOKED: BankId = BankId(10);
@@ -68,4 +68,35 @@ async fn eviction_without_order_records_fails_or_pauses_the_cluster() {
     assert_eq!(pause.description, Operation::Pause.to_string());
     cluster.operate(Operation::Revoke(REVOKED.into())).await;
     cluster.open_round().await;
+}
+
+/// The first command is not polled between its settlement and the end of the second eviction.
+#[tokio::test]
+async fn superseded_eviction_fails_and_can_be_repeated() {
+    let cluster = Cluster::start(Setup::new(6, 0)).await;
+    let coordinators = cluster.list_coordinators();
+    let paused = coordinators[5];
+    for &node in &coordinators[1..] {
+        let action = if node == paused { "pause once" } else { "fail" };
+        cluster.arm_failpoint(node, "eviction_resolved", action);
+    }
+    let evicted = CoordinatorId(coordinators[0].id);
+    let mut first = std::pin::pin!(cluster.operator.evict_coordinator(evicted));
+    for &node in &coordinators[1..] {
+        tokio::select! {
+            result = &mut first => panic!("the eviction has not waited for {paused}: {result:?}"),
+            _ = cluster.wait_for_failpoint(node, "eviction_resolved") => {}
+        }
+    }
+    cluster.nodes.resume_node(paused);
+    evict(&cluster, coordinators[1]).await;
+    let error = run_with_timeout("the eviction", first).await.unwrap_err();
+    assert!(error.to_string().contains("superseded"), "{error}");
+    evict(&cluster, coordinators[0]).await;
+    let roster = cluster.operator.get_administration().await.unwrap().roster;
+    assert!(
+        coordinators[..2]
+            .iter()
+            .all(|&node| roster.is_revoked(node))
+    );
 }
