@@ -171,7 +171,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         leader_connection.clone(),
         finalizer.audit_failures.subscribe(),
     ));
-    start_member_tasks(components, &ingest, &mut tasks);
+    start_member_tasks(components, &ingest, &history, &mut tasks);
     let router = Router::new()
         .route(&key_holder, |holder: Arc<KeyHolder>, peer, request| {
             holder.check_claims(peer.principal, request)
@@ -204,7 +204,12 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
 }
 
 /// Starts what each member does by itself: it keeps its vote and the retained proofs, offers subset keys, and verifies if no verifier does.
-fn start_member_tasks(components: &Components, ingest: &Ingest, tasks: &mut Tasks) {
+fn start_member_tasks(
+    components: &Components,
+    ingest: &Ingest,
+    history: &Arc<History>,
+    tasks: &mut Tasks,
+) {
     let Components {
         node,
         replica,
@@ -218,6 +223,7 @@ fn start_member_tasks(components: &Components, ingest: &Ingest, tasks: &mut Task
     tasks.spawn(proofs.clone().maintain_proofs());
     let rejoiner = Arc::new(Rejoiner {
         proofs,
+        history: history.clone(),
         node: node.clone(),
         replica: replica.clone(),
         applied: applied.clone(),

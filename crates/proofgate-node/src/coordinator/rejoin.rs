@@ -1,4 +1,4 @@
-//! Gets a coordinator with a new disk its vote: first the log, then the models and the proofs, then the promotion.
+//! Gets a coordinator with a new disk its vote: first the log, then the models, the proofs and the history, then the promotion.
 //! Stops a coordinator that has lost its vote for good.
 
 use std::{sync::Arc, time::Duration};
@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use super::{blobs::BlobStore, proof_copies::ProofCopier, signing::LocalSigner};
 use crate::{
     failpoint,
+    history::History,
     leader_connection::{LeaderConnection, ReceivedView},
     node::Node,
     raft::{AppliedState, Replica},
@@ -33,6 +34,7 @@ pub(super) struct Rejoiner {
     pub signer: LocalSigner,
     pub blobs: Arc<BlobStore>,
     pub proofs: Arc<ProofCopier>,
+    pub history: Arc<History>,
 }
 
 pub(super) async fn handle_committee_changes(
@@ -128,7 +130,14 @@ impl Rejoiner {
             && self.signer.record_orders().await.is_ok()
             && self.blobs.restore_blobs().await.is_ok()
             && self.proofs.restore_proofs().await.is_ok();
+        // A committee can wait for its newcomer. One with a lost disk needs the vote more than the history.
+        let has_history = has_caught_up && self.history.restore_records().await;
         let result = if has_caught_up && is_awaited {
+            if !has_history {
+                tracing::warn!("cannot join yet: fewer than two members have sent their history");
+                sleep(PROBE_TIMEOUT).await;
+                return Ok(());
+            }
             failpoint::wait_while_armed("report_ready").await;
             let cluster_id = self.node.consortium.cluster_id;
             let command = Command::ReportReady(self.node.sign(Readiness { cluster_id }));

@@ -12,7 +12,7 @@ use proofgate_core::{
     CoordinatorId, Member, Principal,
     history::{Delay, DelayCounter, LedgerSummary, Observation},
     state::ClusterState,
-    timeouts::QUIET_POLL_INTERVAL,
+    timeouts::{QUIET_POLL_INTERVAL, RETRY_DELAY},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Peer, Status};
@@ -27,6 +27,10 @@ const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each exchange covers this many of the latest rounds, and the next this many of all kept rounds.
 const BATCH_ROUND_COUNT: u64 = 16;
+/// A new disk asks for this many batches at once.
+const RESTORE_BATCH_COUNT: usize = 8;
+/// Three members send that many batches of a full history in this time at 3 Mbit/s.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(30);
 /// An observation may name this many more banks than the roster has: revoked and unknown ones.
 const MAX_UNLISTED_BANK_COUNT: usize = 1_000;
 /// The longest description of a delay in an observation, which names a few hundred nodes.
@@ -106,8 +110,49 @@ impl History {
         }
     }
 
+    /// Copies the records of all kept rounds, once per process. Returns whether two members have answered for each, as
+    /// a copy requires.
+    pub async fn restore_records(&self) -> bool {
+        if self.is_restored.load(Relaxed) {
+            return true;
+        }
+        while !self.is_loaded.load(Relaxed) {
+            sleep(RETRY_DELAY).await;
+        }
+        let latest_round = self.replica.applied.read().get_next_round_number() - 1;
+        let first_round = self.store.lock().get_first_round(latest_round);
+        let rounds = Vec::from_iter(first_round..=latest_round);
+        let batches = Vec::from_iter(rounds.chunks(2 * BATCH_ROUND_COUNT as usize));
+        // A member that is down costs one short timeout.
+        let (_, mut sources) = self.copy_records_from(None, &[], EXCHANGE_TIMEOUT).await;
+        for group in batches.chunks(RESTORE_BATCH_COUNT) {
+            let mut copies = Vec::new();
+            for rounds in group {
+                copies.push(self.copy_records_from(Some(&sources), rounds, RESTORE_TIMEOUT));
+            }
+            for (_, senders) in join_all(copies).await {
+                sources.retain(|id| senders.contains(id));
+            }
+        }
+        let is_restored = rounds.is_empty() || sources.len() >= 2;
+        self.is_restored.store(is_restored, Relaxed);
+        is_restored
+    }
+
     /// Asks every other member for `rounds`. Returns whether a record has changed.
     async fn copy_records(&self, rounds: &[u64]) -> bool {
+        let copy = self.copy_records_from(None, rounds, EXCHANGE_TIMEOUT);
+        copy.await.0
+    }
+
+    /// Asks `sources`, or else every other member, for `rounds`. Returns whether a record has changed, and who has
+    /// answered.
+    async fn copy_records_from(
+        &self,
+        sources: Option<&[CoordinatorId]>,
+        rounds: &[u64],
+        timeout: Duration,
+    ) -> (bool, Vec<CoordinatorId>) {
         let (peers, ended_round) = {
             let state = self.replica.applied.read();
             let peers = (state.list_active_members()).filter(|peer| peer.id != self.get_id());
@@ -117,10 +162,11 @@ impl History {
             )
         };
         let fetch = async |peer: &Member| {
-            Some((
-                peer.id,
-                self.fetch_updates(peer, rounds, ended_round).await?,
-            ))
+            if sources.is_some_and(|sources| !sources.contains(&peer.id)) {
+                return None;
+            }
+            let updates = self.fetch_updates(peer, rounds, ended_round, timeout);
+            Some((peer.id, updates.await?))
         };
         let answers = join_all(peers.iter().map(fetch)).await;
         let has_all_answers = answers.iter().all(Option::is_some);
@@ -146,7 +192,7 @@ impl History {
                 (store.edit(round).ledger, has_changed) = (Some(ledger), true);
             }
         }
-        has_changed
+        (has_changed, answers.iter().map(|&(id, _)| id).collect())
     }
 
     /// Returns the updates of `peer`, unless it does not answer.
@@ -155,6 +201,7 @@ impl History {
         peer: &Member,
         rounds: &[u64],
         ended_round: u64,
+        timeout: Duration,
     ) -> Option<Updates> {
         let versions = Vec::from_iter(rounds.iter().map(|&round| {
             let store = self.store.lock();
@@ -174,7 +221,7 @@ impl History {
             }
         }));
         let (client, endpoint) = (&self.node.client, get_endpoint(peer));
-        let call = client.call(&endpoint, SyncHistory(versions), EXCHANGE_TIMEOUT);
+        let call = client.call(&endpoint, SyncHistory(versions), timeout);
         let Ok(updates) = call.await else {
             self.answered_at.lock().remove(&endpoint.principal);
             return None;

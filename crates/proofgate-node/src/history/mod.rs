@@ -40,6 +40,8 @@ pub(crate) struct History {
     store: Mutex<RecordStore>,
     /// Whether `store` has the records on the disk.
     is_loaded: AtomicBool,
+    /// Whether `restore_records` has succeeded.
+    is_restored: AtomicBool,
     /// When each other coordinator last answered this one.
     answered_at: Mutex<BTreeMap<Principal, Instant>>,
 }
@@ -56,6 +58,7 @@ impl History {
             leader_connection,
             store: Mutex::default(),
             is_loaded: AtomicBool::new(false),
+            is_restored: AtomicBool::new(false),
             answered_at: Mutex::default(),
         })
     }
