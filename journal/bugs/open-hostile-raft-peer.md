@@ -1,7 +1,6 @@
-# Open: a hacked coordinator can exhaust or crash the others
+# Open: a hacked coordinator can pad the others' state
 
 - **Found by:** models' reviews of the eviction.
-- **How it shows:** Each command has a size limit, but a leader can log any number, and a replica holds a round's log in memory. Raft's library was not written for a hostile peer either; no crashing message is known.
-- **No longer true:** That padding can exceed what an eviction transfers. An eviction reads transcripts, which hold no ledger.
-- **Why it stays:** A follower cannot skip an entry and stay a replica, so a budget can only make it stop following. That turns a crash into a stall, with the same remedy: the eviction needs neither Raft nor the log's tail (`coordinator --suspend`). A budget would also need a bound on an honest round, whose log grows with the time for which it is stalled. It was not built.
-- **Test:** `known_issue_leader_fills_the_log_with_commands_that_change_nothing`.
+- **How it shows:** No signature covers some parts of a snapshot, such as the text of refused orders, so a leader can pad them up to the size limit of a snapshot. Raft's library was not written for a hostile peer either; no crashing message is known. The [log is bounded](unbounded-raft-log.md).
+- **Why it stays:** An honest state has no fixed bound on those parts, so a lower limit could keep an honest follower from catching up. The eviction removes the padding: it reads transcripts, which hold only signed statements, and needs neither Raft nor the log's tail (`coordinator --suspend`).
+- **Test:** `known_issue_leader_pads_the_state_with_a_snapshot`.

@@ -6,7 +6,7 @@ mod upgrade;
 
 use std::convert::Infallible;
 
-use proofgate_core::{decision::*, encoding::count_bytes, signer::*, state::*, *};
+use proofgate_core::{decision::*, signer::*, state::*, *};
 
 use crate::support::{cluster::*, proofs::*, *};
 
@@ -152,30 +152,17 @@ fn known_issue_one_site_forks_a_committee_of_odd_size() {
     );
 }
 
-/// A coordinator keeps every entry of a round in memory and on disk.
+/// No signature covers the record of a refused order. Only the size of a snapshot limits it.
 #[test]
-#[should_panic(expected = "known issue: a leader logs unlimited bytes")]
-fn known_issue_leader_fills_the_log_with_commands_that_change_nothing() {
-    const MAX_ROUND_BYTES: usize = 1 << 30;
-    let mut cluster = start_cluster(4);
-    let id = SubmissionId {
-        bank: BankId(u32::MAX),
-        digest: Digest::default(),
-    };
-    let decisions = Decisions {
-        unverifiable: vec![id; 200_000],
-        ..Decisions::default()
-    };
-    let command = Command::Round(1, RoundCommand::Decide(decisions));
-    let is_logged = |_| {
-        let is_valid = cluster.state.check_command(&command).is_ok();
-        cluster
-            .state
-            .apply(command.clone(), &mut Changes::default());
-        is_valid
-    };
-    let is_unlimited = (0..=MAX_ROUND_BYTES / count_bytes(&command)).all(is_logged);
-    assert!(!is_unlimited, "known issue: a leader logs unlimited bytes");
+#[should_panic(expected = "known issue: a snapshot pads the state")]
+fn known_issue_leader_pads_the_state_with_a_snapshot() {
+    let cluster = start_cluster(4);
+    let mut padded = cluster.state.clone();
+    let mut record = OperationRecord::clone(&padded.operations[0]);
+    record.error = Some("x".repeat(1 << 20));
+    (padded.operations).extend(std::iter::repeat_n(record.into(), 64));
+    let is_installed = (padded.check_snapshot(&create_consortium(4), &cluster.state)).is_ok();
+    assert!(!is_installed, "known issue: a snapshot pads the state");
 }
 
 /// The leader logs all ticks of a round of an hour at once.

@@ -163,6 +163,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(replica.clone().watch_log_writes());
     tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
     tasks.spawn(replica.clone().take_snapshots());
+    tasks.spawn(replica.clone().compact_long_log());
     tasks.spawn(retained::sync_certificates(replica.clone()));
     tasks.spawn(signer.clone().follow_orders());
     tasks.spawn(history.clone().record_rounds());

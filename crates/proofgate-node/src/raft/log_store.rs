@@ -26,6 +26,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::{
     AppliedState, DiskOwner, LogId, RaftTypes, Vote,
+    log_limit::measure_entries,
     log_record::{Change, Metadata, Record},
     log_v2,
     open_error::OpenError,
@@ -45,6 +46,8 @@ pub(super) const MAX_APPEND_BYTES: usize = 4 << 20;
 struct Log {
     metadata: Metadata,
     entries: BTreeMap<u64, Entry>,
+    /// The size of the entries in the file, which keeps truncated ones until the next purge.
+    byte_count: usize,
     peer_claims: Arc<PeerClaims>,
 }
 
@@ -219,6 +222,21 @@ impl LogStore {
         }
     }
 
+    pub(super) fn get_byte_count(&self) -> usize {
+        self.log.read().byte_count
+    }
+
+    /// Waits until the log has more than `byte_count` bytes.
+    pub(super) async fn wait_for_byte_count(&self, byte_count: usize) {
+        loop {
+            let appended = self.appended.notified();
+            if self.get_byte_count() > byte_count {
+                return;
+            }
+            appended.await;
+        }
+    }
+
     /// Makes the latest applied index durable, which otherwise waits for the next change.
     pub(super) async fn sync_applied(&self) -> io::Result<()> {
         self.write_change(Change::Append(Vec::new())).await
@@ -263,7 +281,7 @@ impl LogStore {
 }
 
 fn replay_records(payloads: &[Bytes]) -> Result<Log, OpenError> {
-    let (mut metadata, mut entries) = (None, BTreeMap::new());
+    let (mut metadata, mut entries, mut byte_count) = (None, BTreeMap::new(), 0);
     let peer_claims = Arc::<PeerClaims>::default();
     for payload in payloads {
         let record = match payload.first() {
@@ -277,6 +295,7 @@ fn replay_records(payloads: &[Bytes]) -> Result<Log, OpenError> {
             match change {
                 // A purge is always the first change in its file.
                 Change::Append(added) | Change::Purge(_, added) => {
+                    byte_count += measure_entries(&added);
                     entries.extend(added.into_iter().map(|entry| (entry.log_id.index, entry)))
                 }
                 Change::Truncate(first_index) => drop(entries.split_off(&first_index)),
@@ -288,6 +307,7 @@ fn replay_records(payloads: &[Bytes]) -> Result<Log, OpenError> {
     Ok(Log {
         metadata,
         entries,
+        byte_count,
         peer_claims,
     })
 }
@@ -445,11 +465,12 @@ impl RaftLogStorage<RaftTypes> for LogStore {
         callback: IOFlushed<RaftTypes>,
     ) -> io::Result<()> {
         let entries: Vec<_> = entries.into_iter().collect();
-        self.log.write().entries.extend(
-            entries
-                .iter()
-                .map(|entry| (entry.log_id.index, entry.clone())),
-        );
+        let byte_count = measure_entries(&entries);
+        {
+            let mut log = self.log.write();
+            (log.entries).extend((entries.iter()).map(|entry| (entry.log_id.index, entry.clone())));
+            log.byte_count += byte_count;
+        }
         self.appended.notify_waiters();
         self.queue_change(Change::Append(entries), |result| {
             callback.io_completed(result)
@@ -468,7 +489,9 @@ impl RaftLogStorage<RaftTypes> for LogStore {
             let mut log = self.log.write();
             log.entries = log.entries.split_off(&(log_id.index + 1));
             log.metadata.last_purged = Some(log_id);
-            log.entries.values().cloned().collect()
+            let remaining = Vec::from_iter(log.entries.values().cloned());
+            log.byte_count = measure_entries(&remaining);
+            remaining
         };
         // A purge that a crash undoes is repeated, and a failure surfaces at the next write.
         self.queue_change(Change::Purge(log_id, remaining), drop)

@@ -5,7 +5,9 @@
 
 use openraft::{EntryPayload, Membership, raft::AppendEntriesRequest};
 
-use super::{CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote};
+use super::{
+    CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote, log_limit::MAX_LOG_BYTES,
+};
 use crate::rpc::AppendResponse;
 
 /// No honest cluster reaches this term or index, and no arithmetic on a lower one overflows.
@@ -40,6 +42,8 @@ pub(super) enum MessageError {
     OutOfRange,
     #[error("it contradicts the committed entry {0}")]
     ContradictsCommitted(LogId),
+    #[error("the log has over {MAX_LOG_BYTES} bytes that it cannot compact")]
+    LogFull,
 }
 
 impl MessageError {
@@ -54,6 +58,7 @@ impl MessageError {
                 | PredatesUpgrade
                 | ForeignDisk
                 | OutOfRange
+                | LogFull
                 | ContradictsCommitted(_)
         )
     }

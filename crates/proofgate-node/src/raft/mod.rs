@@ -9,6 +9,7 @@ mod election;
 mod entry_queue;
 mod forwarder;
 mod leadership;
+mod log_limit;
 mod log_record;
 mod log_store;
 mod log_v2;

@@ -257,7 +257,7 @@ impl Replica {
         }
     }
 
-    async fn purge_applied_entries(&self) {
+    pub(super) async fn purge_applied_entries(&self) {
         let index = self.applied.get_index();
         while self.get_snapshot_index() < index {
             _ = self.raft.trigger().snapshot().await;

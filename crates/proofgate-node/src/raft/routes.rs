@@ -80,6 +80,7 @@ async fn handle_append(
     let _shared = replica.snapshot_install.read().await;
     replica.check_not_resigned(peer.principal)?;
     check_append(&request, replica.get_committed_for(&request.vote))
+        .and_then(|()| replica.check_log_space(&request))
         .map_err(|error| replica.refuse_message(&peer, error))?;
     let result = replica.raft.append_entries(request).await;
     replica.appends.send_replace(());

@@ -20,7 +20,7 @@ pub enum CommandBatch {
 }
 
 impl CommandBatch {
-    fn count_commands(&self) -> usize {
+    pub(super) fn count_commands(&self) -> usize {
         match self {
             Self::Current(commands) => commands.len(),
             Self::V1(commands) => commands.len(),

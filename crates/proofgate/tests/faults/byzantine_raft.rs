@@ -9,9 +9,10 @@ use openraft::{
     type_config::alias::EntryOf,
 };
 use proofgate_core::{
-    BankId, CoordinatorId, Digest, Principal,
+    BankId, CoordinatorId, Digest, Principal, SubmissionId,
+    decision::Decisions,
     protobuf::Message,
-    state::{ClusterState, Operation},
+    state::{ClusterState, Command, Operation, RoundCommand},
 };
 use proofgate_node::rpc::{
     AppendResponse, CommandBatch, DiskOwner, Envelope, LogId, RaftAppend, RaftSnapshot, RaftTypes,
@@ -21,7 +22,7 @@ use proofgate_proto::operator::ReadState;
 use proofgate_transport::{Client, Status, split_into_chunks};
 use tokio::time::timeout;
 
-use crate::support::{Cluster, Setup};
+use crate::support::{Cluster, Setup, wait_until};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// Higher than the term of any honest leader in these tests.
@@ -94,6 +95,14 @@ impl<'a> Adversary<'a> {
             leader_commit: entries.last().map(|entry| entry.log_id),
             entries,
         };
+        self.send_append(target, request).await
+    }
+
+    async fn send_append(
+        &self,
+        target: Principal,
+        request: AppendEntriesRequest<RaftTypes>,
+    ) -> Result<AppendResponse, Status> {
         let request = RaftAppend(self.create_envelope(target), request, false);
         let endpoint = self.cluster.get_endpoint(target);
         self.client
@@ -423,4 +432,62 @@ async fn confirmed_order_is_applied_after_a_crash_without_a_leader() {
         assert!(!roster.banks.contains_key(&BankId(1)), "{target}");
         cluster.kill_nodes(&[target]);
     }
+}
+
+/// Each entry has 6.6 MB, and changes nothing.
+#[tokio::test]
+async fn log_is_compacted_if_entries_are_committed_and_takes_no_more_otherwise() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.open_round().await;
+    let adversary = Adversary::take_over_follower(&cluster).await;
+    adversary.make_itself_the_only_voter().await;
+    let target = adversary.targets[0];
+    let is_changed = |status: &proofgate_proto::status::ClusterStatus| status.voters.len() == 1;
+    cluster
+        .wait_for_status(target, "the forged voters", is_changed)
+        .await;
+    let first_index = cluster
+        .nodes
+        .get_status(target)
+        .await
+        .unwrap()
+        .applied_index
+        + 1;
+    let id = SubmissionId {
+        bank: BankId(u32::MAX),
+        digest: Digest::default(),
+    };
+    let decisions = Decisions {
+        unverifiable: vec![id; 180_000],
+        ..Decisions::default()
+    };
+    let command = Command::Round(1, RoundCommand::Decide(decisions));
+    let send_entry = async |index, committed_index| {
+        let request = AppendEntriesRequest {
+            vote: adversary.create_vote(),
+            prev_log_id: Some(adversary.create_log_id(index - 1)),
+            entries: vec![EntryOf::<RaftTypes> {
+                log_id: adversary.create_log_id(index),
+                payload: EntryPayload::Normal(CommandBatch::Current(vec![command.clone()])),
+            }],
+            leader_commit: Some(adversary.create_log_id(committed_index)),
+        };
+        let response = adversary.send_append(target, request).await?;
+        assert!(matches!(response, AppendResponse::Matched(_)));
+        Ok::<_, Status>(())
+    };
+    let committed_index = first_index + 25;
+    for index in first_index..=committed_index {
+        send_entry(index, index).await.unwrap();
+    }
+    let path = cluster.get_data_path(target).join("raft/log");
+    let is_compacted = async || std::fs::metadata(&path).unwrap().len() < 150 << 20;
+    wait_until("the compaction", is_compacted).await;
+
+    for index in committed_index + 1..committed_index + 90 {
+        if let Err(status) = send_entry(index, committed_index).await {
+            return assert!(status.message().contains("cannot compact"), "{status}");
+        }
+    }
+    panic!("{target} has stored 580 MB of uncommitted entries");
 }
