@@ -68,7 +68,7 @@ Each was reproduced in the simulation, and none on real processes. Nobody has re
 
 ## The runs after the last fixes
 
-- **Simulation:** seeds 0 to 26,999 pass. Four draw the [known loss](bugs/open-last-rounds-at-replaced-member.md): one a certificate, three a receipt.
+- **Simulation:** seeds 0 to 26,999 pass. Four draw the [loss that was fixed later](bugs/last-rounds-at-replaced-member.md): one a certificate, three a receipt.
 - **100 evictions under load: not passed.** The machine had a load average of 110 to 380 on 32 cores, and the run was stopped after 63. In 59, every waiting bank got its answer; four of those, all in the first minute, took 10.3 to 16.1 s instead of
   at most 10 s. In three, the next round of 1.5 s had too few banks. One timed out after 90 s, with the evicted coordinator stopped and the others running rounds. Its log does not show whether every bank had
   skipped the awaited round, or a call had no answer.

@@ -13,7 +13,7 @@ use proofgate_core::{
     Signed, SubmissionId,
     closing::{BankPoll, FoldError, UploadProgress},
     decision::{ClaimChecks, ClaimRequest, MAX_STATEMENT_BYTES, Verdicts},
-    signer::{ReleaseKey, Seal},
+    signer::{Attestation, ReleaseKey, Seal},
     state::{Command, Exclusions, Restart, RestartOrder, Subject},
 };
 use proofgate_proof::{MaskClaim, Projection};
@@ -51,6 +51,7 @@ define_rpcs! {
     FlushHeaders -> bool, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     CheckMaskClaims -> Signed<ClaimChecks>, [Coordinator, Ingest], 32 * MIB, MAX_STATEMENT_BYTES;
     SignLogged -> Vec<(Subject, Signature)>, [Coordinator], MIB, 64 * MIB;
+    AttestSuccessor -> Signed<Attestation>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitSealSignature -> Signed<Seal>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitCertificateSignature -> Signed<Certificate>, [Coordinator], SMALL_MESSAGE_BYTES, MIB;
     HasSignedModel -> bool, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -318,7 +319,13 @@ pub struct SignLogged {
     pub min_log_index: u64,
     /// The statements. Other calls in progress cover any others.
     pub subjects: Vec<Subject>,
+    /// What a signature on the next committee needs.
+    pub attestations: Vec<Signed<Attestation>>,
 }
+
+/// Asks a member of the proposed committee for its attestation, once it has applied the log up to this index.
+#[derive(Clone, Copy, Debug)]
+pub struct AttestSuccessor(pub u64);
 
 /// Waits briefly for a coordinator's signature on the seal of this round.
 #[derive(Clone, Copy, Debug)]

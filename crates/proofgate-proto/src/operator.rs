@@ -54,9 +54,10 @@ pub struct GetChainHead;
 #[derive(Clone, Debug)]
 pub struct Operate(pub Arc<Signed<Order>>);
 
-/// Asks whether the order with this id has taken effect. This is a linearizable read.
+/// Asks whether the order with this id has taken effect. This is a linearizable read. The number is the version of the
+/// committee whose majority the operator counts; a coordinator that knows a later one asks it to retry.
 #[derive(Clone, Debug)]
-pub struct FindOrder(pub Digest);
+pub struct FindOrder(pub Digest, pub Option<u32>);
 
 /// What became of an order.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -222,6 +222,8 @@ impl Operator {
                         if self.confirm_order(attempts.id, head).await {
                             return Ok(());
                         }
+                        // Only the latest committee confirms an order.
+                        self.0.follow_committee().await?;
                     }
                     OrderOutcome::Refused(cause) => {
                         let sender = self.0.list_coordinators(None)[0].1.principal;
@@ -270,6 +272,7 @@ impl Operator {
     /// Returns whether a majority has applied the order with `id`, and has `expected_head` if that is given.
     /// Every other majority then has a member that signs no later round without it.
     async fn confirm_order(&self, id: Digest, expected_head: Option<Digest>) -> bool {
+        let version = self.0.get_committees().get_latest().version;
         let coordinators = self.0.list_coordinators(None);
         let Schedule {
             attempt_timeout,
@@ -278,7 +281,8 @@ impl Operator {
         } = Schedule::IMMEDIATE;
         let confirm = async |endpoint| {
             let client = self.0.get_client();
-            let is_applied = (client.call(endpoint, FindOrder(id), attempt_timeout)).await?
+            let is_applied = (client.call(endpoint, FindOrder(id, Some(version)), attempt_timeout))
+                .await?
                 && (expected_head.is_none()
                     || client.call(endpoint, GetChainHead, attempt_timeout).await?
                         == expected_head);

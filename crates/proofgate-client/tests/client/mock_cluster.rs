@@ -242,7 +242,7 @@ fn build_router(node: &Arc<Node>) -> Router {
         .route_download(node, Node::subscribe)
         .route(node, Node::operate)
         .route(node, Node::sign_refusal)
-        .route(node, |node: Arc<Node>, _, FindOrder(id)| async move {
+        .route(node, |node: Arc<Node>, _, FindOrder(id, _)| async move {
             Ok(node.service.lock().operation_ids.contains(&id))
         })
         .route(node, |node: Arc<Node>, _, _: ListOrders| async move {

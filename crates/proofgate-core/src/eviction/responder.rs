@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::MemberState;
 use crate::{
-    BlobRef, Consortium, Participants, Signed, Statement, Violation,
+    BlobRef, Consortium, Endorsed, Participants, Signed, Statement, Violation,
     signer::{Eviction, RecordSummary},
     state::{
         ClusterState, Operation, Order, ReceiptBatch, Restart, RestartOrder, StateError, Transcript,
@@ -55,6 +55,8 @@ impl Responder<'_> {
     ) -> MemberState {
         let (mut transcript, record) = (self.state.to_transcript(with_receipts), self.record);
         transcript.orders = self.get_orders().to_vec();
+        let announcement = record.announcement.as_deref().cloned();
+        (transcript.announcements).extend(announcement.map(|it| Arc::new(Endorsed::new(it))));
         transcript.certificates.extend(record.predecessor.clone());
         (transcript.committee_changes).extend(record.committee_change.clone());
         let predecessor = record.predecessor.iter().map(|signed| &signed.statement);

@@ -82,6 +82,8 @@ pub struct Resolution {
 pub struct RecordSummary {
     /// The latest epoch for which the signer has frozen, or 0.
     pub frozen_epoch: u32,
+    /// The announcement that it has accepted in its round.
+    pub announcement: Option<Arc<Announcement>>,
     /// The certificate that it has signed in its round.
     pub certificate: Option<Certificate>,
     /// The certificate of the round before.
@@ -106,7 +108,7 @@ pub struct SealProgress {
 /// What the remaining members sign. `C` and `S` are the statements, signed or not.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Settlement<C = Certificate, S = Committee> {
-    /// No round was announced, and no successor can be completed.
+    /// No round needs an end, and no successor can be completed.
     Nothing,
     /// Ends the latest round.
     Certificate(C),
@@ -133,6 +135,11 @@ impl Resolution {
     fn list_records(&self) -> impl Iterator<Item = &FrozenRecord> {
         let reports = self.reports.iter();
         reports.map(|report| &report.record.statement)
+    }
+
+    fn find_announcement(&self, digest: Digest) -> Option<&Announcement> {
+        let mut statements = self.announcements.iter().map(|signed| &signed.statement);
+        statements.find(|statement| statement.compute_digest() == digest)
     }
 
     fn decide_under(
@@ -183,7 +190,8 @@ impl Resolution {
             successors.extend((successor.first_round == round).then_some(successor));
         }
         let certificates = list_completable(|record| record.certificate);
-        let announced_count = list_completable(|record| record.announcement).len();
+        let announcements = list_completable(|record| record.announcement);
+        let announced_count = announcements.len();
         let is_unambiguous = successors.len() + announced_count.max(certificates.len()) <= 1;
         rules.check(Rule::ConclusiveReports, absent_count == 0 || is_unambiguous)?;
         if let Some(successor) = successors.into_iter().next() {
@@ -193,11 +201,19 @@ impl Resolution {
             let statements = self.reports.iter().map(|report| &report.certificate);
             return find_statement(statements, digest).map(Settlement::Certificate);
         }
-        let Some(&(_, announcement)) = list_latest(|record| record.announcement).first() else {
+        // No bank has joined a round whose announcement cannot be complete. If an audit of its abort would lack that
+        // announcement or its orders, the round opens again instead.
+        let is_auditable = |&digest: &Digest| {
+            self.find_announcement(digest).is_some_and(|statement| {
+                (statement.operator_chain).is_none_or(|head| ordered_state.chain.has_head(head))
+            })
+        };
+        let promised = list_latest(|record| record.announcement).into_iter();
+        let auditable = promised.map(|(_, digest)| digest).filter(is_auditable);
+        let Some(announcement) = announcements.into_iter().chain(auditable).next() else {
             return Ok(Settlement::Nothing);
         };
-        let mut announced = self.announcements.iter().map(|signed| &signed.statement);
-        let announced = announced.find(|statement| statement.compute_digest() == announcement);
+        let announced = self.find_announcement(announcement);
         let loaded = ordered_state.initial_model.map(|(model, _)| model);
         let base = (previous.map(|previous| previous.state))
             .or(announced.map(|statement| statement.base))
@@ -247,6 +263,7 @@ impl Signer {
         let record = &self.record;
         RecordSummary {
             frozen_epoch: record.signed_state.freeze.map_or(0, |freeze| freeze.epoch),
+            announcement: record.announcement.clone(),
             certificate: record.certificate.clone(),
             predecessor: record.predecessor.clone(),
             committee_change: record.committee_change.as_deref().cloned(),
@@ -386,6 +403,8 @@ impl Signer {
                 signed_state.is_settled = true;
                 signed_state.certificate = Some(SignedResult::from(certificate));
                 record.certificate = Some(certificate.clone());
+                let announcement = resolution.find_announcement(certificate.announcement);
+                record.announcement = announcement.cloned().map(Arc::new);
             }
             Settlement::Successor(successor) => {
                 signed_state.successor = Some(successor.compute_digest());

@@ -11,6 +11,7 @@
 //! round: after a crash the signer signs the same digests again. The module has no I/O, no clock and
 //! no task.
 
+mod attestation;
 mod chain;
 mod eviction;
 mod keys;
@@ -26,6 +27,7 @@ mod tally;
 
 use std::sync::Arc;
 
+pub use attestation::Attestation;
 pub use chain::{Head, Seal};
 use ed25519_dalek::{Signature, Signer as _};
 pub use eviction::{
@@ -75,6 +77,7 @@ impl Signer {
             predecessor: None,
             round: None,
             seal_limit: None,
+            attestations: Vec::new(),
         }
     }
 
@@ -165,6 +168,7 @@ impl Signer {
                 ..SignedState::default()
             };
             (self.record.certificate, self.record.successor, self.round) = (None, None, None);
+            self.record.announcement = None;
         }
         self.follow_orders(state)
     }
@@ -193,6 +197,7 @@ impl Signer {
             .filter(|next| next.cluster_id == committee.cluster_id)
             .filter(|next| next.version == committee.version + 1)
             .ok_or(Denial::NotReady)?;
+        let is_attested = self.is_attested(state, next);
         let (digest, signed_state) = (next.compute_digest(), &mut self.record.signed_state);
         let is_between_rounds =
             next.first_round == signed_state.round && signed_state.announcement.is_none();
@@ -200,6 +205,9 @@ impl Signer {
             .check(Rule::SuccessorBetweenRounds, is_between_rounds)?;
         let is_first = signed_state.successor.is_none_or(|signed| signed == digest);
         self.rules.check(Rule::OneSuccessor, is_first)?;
+        if !is_attested && signed_state.successor != Some(digest) {
+            return Err(Denial::NotReady);
+        }
         signed_state.successor = Some(digest);
         self.record.successor = Some(next.clone());
         Ok(digest)

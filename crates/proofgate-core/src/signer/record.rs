@@ -5,7 +5,10 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::Head;
-use crate::{Certificate, Committee, Digest, Endorsed, Statement, encoding, encoding::DecodeError};
+use crate::{
+    Announcement, Certificate, Committee, Digest, Endorsed, Statement, encoding,
+    encoding::DecodeError,
+};
 
 const FORMAT_VERSION: u8 = 1;
 /// A disk writes this many aligned bytes atomically.
@@ -14,12 +17,13 @@ const SECTOR_BYTES: usize = 512;
 const PROMISE_BYTES: usize = SECTOR_BYTES - size_of::<Digest>() - size_of::<u64>();
 
 /// What the signer has promised in its latest round. Its size does not grow with the round.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Record {
     pub(super) signed_state: SignedState,
     /// The statements that `signed_state` names, for the report of an eviction.
     pub(super) certificate: Option<Certificate>,
     pub(super) successor: Option<Committee>,
+    pub(super) announcement: Option<Arc<Announcement>>,
     /// The statements that moved the signer to its round and its committee. If the data directory is
     /// lost, no other coordinator may hold their signatures.
     pub(super) predecessor: Option<Arc<Endorsed<Certificate>>>,
@@ -102,6 +106,7 @@ impl Record {
         let statements = encoding::encode(&(
             (&self.certificate, &self.successor),
             (&self.predecessor, &self.committee_change),
+            &self.announcement,
         ));
         [&Digest::compute(&payload).0[..], &payload, &statements].concat()
     }
@@ -119,11 +124,17 @@ impl Record {
         let signed_state: SignedState = encoding::decode_versioned(FORMAT_VERSION, versioned)?;
         let ((certificate, successor), rest): ((Option<Certificate>, Option<Committee>), _) =
             postcard::take_from_bytes(statements).unwrap_or_default();
-        let (predecessor, committee_change) = postcard::from_bytes(rest).unwrap_or_default();
+        let ((predecessor, committee_change), rest) =
+            postcard::take_from_bytes(rest).unwrap_or_default();
+        // A record of release 0.3 ends before it.
+        let announcement: Option<Arc<Announcement>> =
+            postcard::from_bytes(rest).unwrap_or_default();
         Ok(Self {
             certificate: certificate.filter(|found| Some(found.into()) == signed_state.certificate),
             successor: successor
                 .filter(|found| Some(found.compute_digest()) == signed_state.successor),
+            announcement: announcement
+                .filter(|found| Some(found.compute_digest()) == signed_state.announcement),
             signed_state,
             predecessor,
             committee_change,

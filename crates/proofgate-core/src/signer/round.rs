@@ -143,6 +143,7 @@ impl Signer {
         if self.round.as_ref().map(|open| &open.announcement) != Some(announcement) {
             let open = self.verify_announcement(state, round)?;
             self.record.signed_state.announcement = Some(open.keys.announcement);
+            self.record.announcement = Some(announcement.clone().into());
             self.round = Some(open);
         }
         Ok((round, self.round.as_mut().expect("the round is open")))

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use proofgate_proof::SecretKey;
 
-use super::{OrderRecord, open_round::OpenRound, record::Record, rule::Rules};
-use crate::{Certificate, CommitteeChain, Consortium, CoordinatorId, Endorsed};
+use super::{Attestation, OrderRecord, open_round::OpenRound, record::Record, rule::Rules};
+use crate::{Certificate, CommitteeChain, Consortium, CoordinatorId, Endorsed, Signed};
 
 /// The secrets of one coordinator.
 pub struct SignerKeys {
@@ -35,6 +35,8 @@ pub struct Signer {
     pub(super) round: Option<OpenRound>,
     /// The last round that may be sealed, while an eviction is about to freeze the signer.
     pub(super) seal_limit: Option<u64>,
+    /// Those that the leader has sent with its latest request.
+    pub(super) attestations: Vec<Signed<Attestation>>,
 }
 
 impl Signer {

@@ -339,3 +339,13 @@ pub fn create_ready_report(state: &ClusterState, newcomer: CoordinatorId) -> Com
     let cluster_id = state.committees.get_latest().cluster_id;
     Command::ReportReady(sign_as(newcomer, Readiness { cluster_id }))
 }
+
+/// Returns the attestation of every member of the committee that `state` proposes.
+pub fn create_attestations(state: &ClusterState) -> Vec<Signed<Attestation>> {
+    let members = state
+        .next_committee
+        .iter()
+        .flat_map(|next| &next.statement.members);
+    let attest = |member: &Member| Some(sign_as(member.id, Attestation::from_state(state)?));
+    members.filter_map(attest).collect()
+}

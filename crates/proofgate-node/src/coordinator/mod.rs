@@ -2,6 +2,7 @@
 //! command that is harmless when repeated, so none needs a recovery procedure.
 
 mod access;
+mod attestations;
 mod bank_api;
 mod blob_files;
 mod blobs;
@@ -45,6 +46,7 @@ use tokio::sync::watch;
 
 use self::{
     access::AccessGuard,
+    attestations::Attestor,
     bank_api::BankApi,
     blobs::BlobStore,
     claim_checks::KeyHolder,
@@ -136,6 +138,12 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         history: history.clone(),
     });
     _ = node.monitor.cluster.set(Arc::downgrade(&status) as _);
+    let attestor = Arc::new(Attestor {
+        node: node.clone(),
+        applied: applied.clone(),
+        blobs: components.blobs.clone(),
+        signer: signer.clone(),
+    });
     let leadership = Leadership::new(LocalCoordinator {
         id,
         node: node.clone(),
@@ -143,6 +151,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         applied: applied.clone(),
         leader_connection: leader_connection.clone(),
         signer: signer.clone(),
+        attestor: attestor.clone(),
         headers: headers.clone(),
         ingest: ingest.clone(),
         audit_failures: finalizer.audit_failures.subscribe(),
@@ -179,6 +188,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         })
         .route(&replica, rejoin::handle_committee_changes)
         .route(&leader_connection, LeaderConnection::list_renewed_clients)
+        .route(&attestor, Attestor::handle_request)
         .route(&history, History::handle_sync);
     let router = add_client_routes(router, components, intake, status);
     let router = start_finalizer(router, finalizer, &mut tasks);

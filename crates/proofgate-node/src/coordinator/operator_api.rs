@@ -81,14 +81,14 @@ async fn get_chain_head(
 async fn find_order(
     api: Arc<OperatorApi>,
     _: Peer,
-    FindOrder(id): FindOrder,
+    FindOrder(id, committee_version): FindOrder,
 ) -> Result<bool, Status> {
     api.replica.catch_up().await?;
     let is_applied = (api.applied.read().operator_chain.get_orders())
         .iter()
         .any(|order| order.statement.id == id);
     api.replica.sync_applied().await?;
-    api.signer.record_orders().await?;
+    api.signer.confirm_orders(committee_version).await?;
     Ok(is_applied && !crate::failpoint::trigger("find_order"))
 }
 
@@ -258,10 +258,8 @@ async fn get_administration(
 enum AvailabilityError {
     #[error("a model is loaded with the LoadModel RPC, which stores its bytes")]
     ModelWithoutBytes,
-    #[error(
-        "verdict_quorum is {0}; expected at most {1}, the committee's majority, so that verdicts need no site that may be down"
-    )]
-    VerdictQuorum(u32, usize),
+    #[error(transparent)]
+    Range(#[from] proofgate_core::RangeError),
     #[error(
         "cannot {action}: {remaining_count} {kind} would be up, and {required_count} are needed"
     )]
@@ -328,11 +326,8 @@ impl OperatorApi {
             Operation::LoadModel { .. } | Operation::ReplaceModel(_) => {
                 return Err(AvailabilityError::ModelWithoutBytes);
             }
-            Operation::Configure(ref settings) if settings.get_verdict_site_count() > majority => {
-                return Err(AvailabilityError::VerdictQuorum(
-                    settings.verdict_quorum,
-                    majority,
-                ));
+            Operation::Configure(ref settings) => {
+                return Ok(settings.check_verdict_quorum(majority)?);
             }
             Operation::ReplaceCoordinator { old, .. } => (
                 count_voters_without(old.into()),

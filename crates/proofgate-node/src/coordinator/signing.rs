@@ -295,6 +295,12 @@ impl LocalSigner {
         self.sync_orders().await
     }
 
+    /// Does the same, and fails unless an operator who knows the committee `known_version` may count this coordinator.
+    pub async fn confirm_orders(&self, known_version: Option<u32>) -> Result<(), Status> {
+        self.run_step(|signer, state| signer.confirm_orders(state, known_version))?;
+        self.sync_orders().await
+    }
+
     /// Records each order as soon as it is applied, also if no operator asks this coordinator to confirm it.
     pub async fn follow_orders(self) -> Infallible {
         let mut recorded_head = None;
@@ -369,6 +375,7 @@ impl LocalSigner {
         SignLogged {
             min_log_index,
             subjects,
+            attestations,
         }: SignLogged,
     ) -> Result<Vec<(Subject, Signature)>, Status> {
         self.applied.wait_for_index(min_log_index).await?;
@@ -377,6 +384,7 @@ impl LocalSigner {
                 self.check_pace(state)?;
                 let mut unsigned = state.list_unsigned(CoordinatorId(self.node.principal.id));
                 unsigned.retain(|subject| subjects.contains(subject));
+                signer.set_attestations(attestations);
                 Ok(signer.sign_subjects(state, unsigned))
             })
             .await?;

@@ -126,7 +126,7 @@ fn create_canonical(name: &str, rng: &mut StdRng) -> Vec<u8> {
         Endorsed<AcceptanceBatch>, Endorsed<Announcement>, Endorsed<Certificate>,
         Endorsed<Committee>, Endorsed<Seal>,
         Signed<AcceptanceBatch>, Signed<Announcement>, Signed<BodyReports>, Signed<Certificate>, Signed<Charter>, Signed<ClaimChecks>,
-        Signed<Committee>, Signed<Eviction>, Signed<FrozenRecord>, Signed<Order>, Signed<Readiness>,
+        Signed<Attestation>, Signed<Committee>, Signed<Eviction>, Signed<FrozenRecord>, Signed<Order>, Signed<Readiness>,
         Signed<RefusalNotice>, Signed<RestartOrder>, Signed<Seal>, Signed<SubsetKey>, Signed<Verdicts>
     }
     panic!("add {name} to create_canonical in samples.rs")

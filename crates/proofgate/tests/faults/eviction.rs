@@ -351,7 +351,7 @@ async fn eviction_completes_with_the_files_of_a_replaced_coordinator() {
     let sync = || {
         client.call(
             &endpoint,
-            FindOrder(Default::default()),
+            FindOrder(Default::default(), None),
             Duration::from_secs(5),
         )
     };

@@ -101,6 +101,7 @@ impl ByzantineLeader {
             self.certificates.insert(last.statement.round, last.clone());
         }
         for &index in audience {
+            (world.nodes[index].signer).set_attestations(create_attestations(&shown));
             cluster.apply(world.nodes[index].sign_logged(&shown, &mut world.oracle));
         }
         cluster.endorse(world.adversary?.0);

@@ -64,7 +64,20 @@ impl Node {
         };
     }
 
-    /// Does what a coordinator does before it confirms an order. Returns `None` if it would not confirm it.
+    /// Returns whether the node confirms the orders of `state` to an operator who knows `committee_version`.
+    pub fn confirm_orders(&mut self, state: &ClusterState, committee_version: u32) -> bool {
+        let confirmed = self.signer.confirm_orders(state, Some(committee_version));
+        confirmed.is_ok() && self.record_orders(state).is_some()
+    }
+
+    pub fn sign_attestation(&mut self, state: &ClusterState) -> Option<Signed<Attestation>> {
+        let signed = self
+            .signer
+            .sign_attestation(state, Attestation::from_state(state)?);
+        Some(self.sync_output(signed.ok()?))
+    }
+
+    /// Does what a coordinator does when it has applied an order.
     pub fn record_orders(&mut self, state: &ClusterState) -> Option<()> {
         self.signer.follow_orders(state).ok()?;
         self.order_record = self.signer.get_order_record().cloned();

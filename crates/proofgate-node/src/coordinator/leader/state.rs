@@ -14,7 +14,10 @@ use tokio::{sync::watch, time::sleep};
 
 use super::{lease_state::Verification, pool::Pool};
 use crate::{
-    coordinator::{finalizer::AuditFailures, header_queue::HeaderQueue, signing::LocalSigner},
+    coordinator::{
+        attestations::Attestor, finalizer::AuditFailures, header_queue::HeaderQueue,
+        signing::LocalSigner,
+    },
     ingest::Ingest,
     leader_connection::LeaderConnection,
     node::{Node, to_retry},
@@ -29,6 +32,7 @@ pub struct LocalCoordinator {
     pub applied: Arc<AppliedState>,
     pub leader_connection: Arc<LeaderConnection>,
     pub signer: LocalSigner,
+    pub attestor: Arc<Attestor>,
     pub headers: Arc<HeaderQueue>,
     pub ingest: Arc<Ingest>,
     pub audit_failures: watch::Receiver<AuditFailures>,

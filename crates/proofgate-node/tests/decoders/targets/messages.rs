@@ -35,7 +35,7 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::ListRenewedClients, rpc::GetRestartOrder, rpc::GetRestart,
     operator::GetRetained, operator::ReadState, operator::ReadTranscript, operator::LimitSeals, operator::SignReceipts,
     operator::SignAnnouncement, operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
-    rpc::AwaitSealSignature, rpc::AwaitCertificateSignature, rpc::HasSignedModel,
+    rpc::AttestSuccessor, rpc::AwaitSealSignature, rpc::AwaitCertificateSignature, rpc::HasSignedModel,
     operator::ListRevokedCoordinators, operator::GetRoundDetail, operator::ListBankOutcomes, rpc::SyncHistory
 };
 

@@ -28,6 +28,15 @@ pub fn replicate_log(
     run.collect_signatures(cluster, &Vec::from_iter(0..signer_count));
 }
 
+pub fn accept_bank(run: &mut Run, cluster: &mut Cluster, bank: u32) -> Submission {
+    let (proof, submission) = cluster.prepare(bank, ProofKind::Valid(0));
+    (run.world.oracle.verified).insert(get_id(&submission).digest, proof);
+    cluster.submit(&submission);
+    cluster.store(&submission);
+    cluster.decide(proof, &submission);
+    submission
+}
+
 pub fn evict_leader(run: &mut Run) -> ClusterState {
     run.run_attempt(0.0, None).expect("eviction_completes");
     run.resume_cluster()
@@ -91,4 +100,43 @@ fn on_time_header_whose_refusal_an_eviction_drops_is_not_called_late() {
     cluster.publish();
     assert_eq!(cluster.get_refusal(&refused), Some(expected));
     assert_eq!(cluster.get_refusal(&late), Some(Refusal::Late { round: 2 }));
+}
+
+/// The leader has given the announcement to some members, which sign it and then lose their disks.
+#[test]
+fn round_that_no_log_holds_is_aborted_with_its_announcement() {
+    for signer_count in 1..=3 {
+        let (mut run, mut cluster) = start_run();
+        cluster.offer_keys();
+        replicate_log(&mut run, &mut cluster, signer_count, signer_count);
+        for index in 0..signer_count {
+            run.replicas[index].lose_disk(&mut run.world.nodes[index]);
+        }
+        let state = evict_leader(&mut run);
+        state.get_certificate(1).unwrap();
+        state.get_announcement(1).unwrap();
+    }
+}
+
+/// One member has signed an announcement that names an order which the eviction drops.
+#[test]
+fn round_from_another_fork_of_the_orders_opens_again() {
+    let (mut run, mut cluster) = start_run();
+    let drain_node = |cluster: &mut Cluster, id| {
+        let operation = Operation::Drain(get_ingest(id));
+        cluster.apply(create_operate_command(&cluster.state, 1_000, operation));
+    };
+    let (state, log) = (cluster.state.clone(), cluster.log.clone());
+    let mut fork = Cluster { state, log };
+    drain_node(&mut cluster, 6);
+    for index in 1..3 {
+        run.replicas[index].state = cluster.state.clone();
+    }
+    drain_node(&mut fork, 7);
+    assert_ne!(fork.state.operator_chain, cluster.state.operator_chain);
+    fork.offer_keys();
+    replicate_log(&mut run, &mut fork, 1, 1);
+    let state = evict_leader(&mut run);
+    assert!(state.certificates.is_empty());
+    run.publish_round(state);
 }

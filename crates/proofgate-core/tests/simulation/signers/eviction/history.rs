@@ -113,6 +113,9 @@ impl Run {
                 self.world.nodes[index].record_orders(state);
             }
         }
+        if self.world.rng.random_bool(0.5) {
+            self.confirm_orders(state);
+        }
         if base.is_none() {
             let event = ["mutated snapshot refused", "mutated snapshot installed"];
             self.world.oracle.count_event(event[usize::from(is_taken)]);
@@ -125,10 +128,42 @@ impl Run {
         is_taken
     }
 
+    /// Lets an operator ask for the last order of `state`, under each of its committees. The adversary confirms it.
+    pub fn confirm_orders(&mut self, state: &ClusterState) {
+        let orders = state.operator_chain.get_orders();
+        for committee in state.committees.list_committees() {
+            let members = Vec::from_iter(self.list_members(committee));
+            let confirming = members.into_iter().filter(|&index| {
+                let replica = &self.replicas[index];
+                !replica.is_suspended
+                    && (replica.state.operator_chain.get_orders()).starts_with(orders)
+                    && self.world.nodes[index].confirm_orders(&replica.state, committee.version)
+            });
+            if confirming.count() + 1 >= committee.get_majority()
+                && !self.confirmed_orders.starts_with(orders)
+            {
+                assert!(
+                    orders.starts_with(&self.confirmed_orders),
+                    "orders_survive: two forks are confirmed"
+                );
+                self.confirmed_orders = orders.to_vec();
+            }
+        }
+    }
+
     /// Has `audience` sign what its logs hold, and logs the signatures in `cluster`.
     pub fn collect_signatures(&mut self, cluster: &mut Cluster, audience: &[usize]) {
+        let attest =
+            |&index: &usize| self.world.nodes[index].sign_attestation(&self.replicas[index].state);
+        let attestations = Vec::from_iter(audience.iter().filter_map(attest));
         for &index in audience {
             let (node, state) = (&mut self.world.nodes[index], &self.replicas[index].state);
+            let own = (self
+                .world
+                .adversary
+                .zip(signer::Attestation::from_state(state)))
+            .map(|(adversary, statement)| sign_as(adversary, statement));
+            (node.signer).set_attestations(attestations.iter().cloned().chain(own).collect());
             cluster.apply(node.sign_logged(state, &mut self.world.oracle));
         }
         self.world

@@ -7,6 +7,7 @@ mod known_issues;
 mod membership;
 mod mutations;
 mod orders;
+mod replacement;
 mod replica;
 
 use std::{
@@ -28,7 +29,6 @@ use crate::{
 const DEFAULT_SEED_COUNT: u64 = 2_000;
 /// Without faults, an attempt ends within this many steps.
 const MAX_ATTEMPT_STEPS: usize = 1_000;
-const KNOWN_LOSS: &str = "known issue: only the replaced member holds a";
 
 /// The events that the default seeds must reach.
 const REQUIRED_EVENTS: &[&str] = &[
@@ -61,8 +61,8 @@ struct Run {
     unreliable_index: usize,
     /// Every request so far, with its receiver. Any of them may arrive again.
     sent: Vec<(usize, Request)>,
-    /// Whether the known loss is counted as an expected failure, so that every later check still runs.
-    expects_known_loss: bool,
+    /// The chain up to the latest order whose command has succeeded.
+    confirmed_orders: Vec<Arc<Signed<Order>>>,
     /// Whether the operator passes `--accept-lost-orders`.
     accepts_lost_orders: bool,
 }
@@ -88,15 +88,13 @@ fn create_run(seed: u64) -> Run {
         replicas,
         headers: BTreeMap::new(),
         sent: Vec::new(),
-        expects_known_loss: false,
+        confirmed_orders: Vec::new(),
         accepts_lost_orders: false,
     }
 }
 
 fn run_seed(seed: u64) -> BTreeSet<String> {
     let mut run = create_run(seed);
-    // Which seeds draw the known loss changes with every encoding, so `known_issues` builds it step by step.
-    run.expects_known_loss = true;
     for _ in 0..run.world.rng.random_range(1..6) {
         let step_count = run.world.rng.random_range(1..12);
         run.run_episode(step_count);
@@ -123,6 +121,7 @@ fn run_seed(seed: u64) -> BTreeSet<String> {
     }
     let orders = state.operator_chain.get_orders();
     assert!(orders.starts_with(&confirmed_orders), "orders_survive");
+    assert!(orders.starts_with(&run.confirmed_orders), "orders_survive");
     run.check_state(&state);
     run.publish_round(state);
     run.world.oracle.events
@@ -135,7 +134,7 @@ impl Run {
         let chains = founders
             .iter()
             .map(|replica| replica.state.operator_chain.get_orders());
-        // A leaver's confirmation does not reach its replacement, so the adversary's own then does not count.
+        // During a change of the committee, holding an order is not yet confirming it: `confirm_orders` decides that.
         let has_changed = self.world.oracle.events.contains("committee changed");
         let holder_count = self.world.committee.get_majority() - usize::from(!has_changed);
         let is_confirmed = |prefix: &&[_]| {
@@ -208,11 +207,6 @@ impl Run {
         let (mut now, mut calls) = (Duration::ZERO, Vec::new());
         for _ in 0..MAX_ATTEMPT_STEPS {
             let step = driver.advance(now);
-            if !may_fail && matches!(step, Err(EvictionError::MissingCertificates { .. })) {
-                self.report_loss("certificate");
-                self.copy_replaced_state();
-                return self.run_attempt(fault_rate, down_index);
-            }
             match step
                 .inspect_err(|error| assert!(may_fail, "eviction_completes: {error}"))
                 .ok()?
@@ -267,31 +261,6 @@ impl Run {
             }
         }
         None
-    }
-
-    /// Fails an eviction that lacks a `statement`, unless the run has the cause in `known_issues` and expects it.
-    fn report_loss(&mut self, statement: &str) {
-        let oracle = &mut self.world.oracle;
-        let is_known = ["disk lost", "committee changed"]
-            .iter()
-            .all(|&event| oracle.events.contains(event));
-        assert!(is_known, "no member holds a {statement}");
-        assert!(self.expects_known_loss, "{KNOWN_LOSS} {statement}");
-        oracle.count_event(format!("expected failure: {KNOWN_LOSS} {statement}"));
-    }
-
-    /// Does what the manual says if a lost disk has left the only copy of a certificate at the replaced member.
-    fn copy_replaced_state(&mut self) {
-        let oracle = &mut self.world.oracle;
-        assert!(
-            !oracle.events.contains("state copied"),
-            "eviction_completes: a certificate is missing after the copy"
-        );
-        oracle.count_event("state copied");
-        let (state, index) = (self.replicas[0].state.clone(), self.unreliable_index);
-        let replica = &mut self.replicas[index];
-        (replica.state, replica.is_suspended) = (state, true);
-        replica.restart_process(&mut self.world.nodes[index]);
     }
 
     /// Returns `None` if the fault ends the operator's command.
@@ -380,7 +349,6 @@ impl Run {
     }
 
     fn check_state(&mut self, state: &ClusterState) {
-        let mut has_lost_receipt = false;
         let (consortium, oracle) = (&self.replicas[0].consortium, &mut self.world.oracle);
         state.verify_evidence(consortium).expect("nothing_shaped");
         let exclusions = &state.roster.exclusions;
@@ -391,6 +359,10 @@ impl Run {
             && state.operations.len() == state.operator_chain.get_orders().len();
         assert!(is_unshaped, "nothing_shaped");
         let next_round = state.get_next_round_number();
+        assert!(
+            next_round == 1 || state.get_announcement(next_round - 1).is_ok(),
+            "the last round has no announcement"
+        );
         assert_eq!(
             oracle.get_certificate(next_round),
             None,
@@ -416,7 +388,7 @@ impl Run {
                     oracle.count_event("receipt after the eviction");
                 }
                 Outcome::Refused(refusal) => {
-                    has_lost_receipt |= is_published && is_retained;
+                    assert!(!(is_published && is_retained), "no member holds a receipt");
                     assert_ne!(
                         refusal,
                         Refusal::Late { round: number },
@@ -425,9 +397,6 @@ impl Run {
                     oracle.count_event("refusal after the eviction");
                 }
             }
-        }
-        if has_lost_receipt {
-            self.report_loss("receipt");
         }
     }
 

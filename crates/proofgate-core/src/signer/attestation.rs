@@ -1,0 +1,84 @@
+//! A committee hands over only what a majority of its successor holds.
+//!
+//! A lying leader can keep rounds and orders from the newcomer and from one other member. Without the leaver, a single
+//! honest copy would remain, which neither survives a lost disk nor is part of every majority.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Denial, Unsynced, signer_state::Signer};
+use crate::{Committee, Digest, Signed, Statement, state::ClusterState};
+
+/// A member of the next committee states that it has durably stored every round before that committee's first, with
+/// the retained models, and the operators' chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    /// The digest of the next committee.
+    pub successor: Digest,
+    /// The head of the operators' chain.
+    pub operator_chain: Digest,
+}
+
+impl Statement for Attestation {
+    const DOMAIN: &'static str = "proofgate/attestation/v1";
+}
+
+impl Attestation {
+    /// Returns the statement that the committee change in `state` needs, if one is proposed.
+    pub fn from_state(state: &ClusterState) -> Option<Self> {
+        Some(Self {
+            successor: state.next_committee.as_ref()?.statement.compute_digest(),
+            operator_chain: state.operator_chain.get_head(),
+        })
+    }
+}
+
+impl Signer {
+    /// Signs `expected` if it is the attestation for `state`. The caller has stored the blobs of that state.
+    pub fn sign_attestation(
+        &mut self,
+        state: &ClusterState,
+        expected: Attestation,
+    ) -> Result<Unsynced<Signed<Attestation>>, Denial> {
+        self.follow_certificates(state)?;
+        let first_round = (state.next_committee.as_ref()).map(|next| next.statement.first_round);
+        if Attestation::from_state(state) != Some(expected)
+            || first_round != Some(self.record.signed_state.round)
+        {
+            return Err(Denial::NotReady);
+        }
+        Ok(self.issue(self.sign(expected)))
+    }
+
+    /// Sets the attestations that the next signature on a successor checks.
+    pub fn set_attestations(&mut self, attestations: Vec<Signed<Attestation>>) {
+        self.attestations = attestations;
+    }
+
+    /// Returns whether a majority of `next` has attested that it holds what `state` does.
+    pub(super) fn is_attested(&self, state: &ClusterState, next: &Committee) -> bool {
+        let expected = Attestation::from_state(state);
+        let attesting = next.members.iter().filter(|member| {
+            let mut attestations = self.attestations.iter();
+            let signed = attestations.find(|signed| signed.signer == member.id.into());
+            signed.is_some_and(|signed| {
+                Some(signed.statement) == expected && signed.verify(member.signing_key).is_ok()
+            })
+        });
+        attesting.count() >= next.get_majority()
+    }
+
+    /// Records the orders of `state`, and checks that they may be confirmed to an operator who counts a majority of
+    /// the committee `known_version`. An order after a signed successor is in no attestation, so only a majority of
+    /// that successor can confirm it.
+    pub fn confirm_orders(
+        &mut self,
+        state: &ClusterState,
+        known_version: Option<u32>,
+    ) -> Result<(), Denial> {
+        self.follow_certificates(state)?;
+        let latest_version = self.committees.get_latest().version;
+        let is_current = self.record.signed_state.successor.is_none()
+            && known_version.is_none_or(|version| version >= latest_version);
+        is_current.then_some(()).ok_or(Denial::NotReady)
+    }
+}

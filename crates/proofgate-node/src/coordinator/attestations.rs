@@ -1,0 +1,104 @@
+//! Issues and collects the [`Attestation`]s that the signers need before they sign the next committee.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use proofgate_core::{
+    Member, Signed,
+    signer::Attestation,
+    state::ClusterState,
+    timeouts::{RETRY_DELAY, compute_blob_store_timeout},
+};
+use proofgate_proto::get_endpoint;
+use proofgate_transport::{Code, Peer, Status};
+use tokio::time::sleep;
+
+use super::{blobs::BlobStore, signing::LocalSigner};
+use crate::{
+    failpoint,
+    node::{Node, to_retry},
+    raft::AppliedState,
+    rpc::AttestSuccessor,
+};
+
+pub(super) struct Attestor {
+    pub node: Arc<Node>,
+    pub applied: Arc<AppliedState>,
+    pub blobs: Arc<BlobStore>,
+    pub signer: LocalSigner,
+}
+
+impl Attestor {
+    pub async fn handle_request(
+        self: Arc<Self>,
+        _: Peer,
+        AttestSuccessor(min_log_index): AttestSuccessor,
+    ) -> Result<Signed<Attestation>, Status> {
+        self.applied.wait_for_index(min_log_index).await?;
+        self.issue_attestation().await
+    }
+
+    async fn issue_attestation(&self) -> Result<Signed<Attestation>, Status> {
+        let expected = Attestation::from_state(&self.applied.read());
+        let expected = expected.ok_or_else(|| to_retry("no committee is proposed"))?;
+        failpoint::wait_while_armed("attest_successor").await;
+        self.blobs.restore_blobs().await?;
+        (self.signer)
+            .commit_step(|signer, state| signer.sign_attestation(state, expected))
+            .await
+    }
+
+    /// Returns the attestations of a majority of the proposed committee. Returns none if no committee is proposed, or
+    /// once the statement has changed.
+    pub async fn collect_attestations(&self) -> Vec<Signed<Attestation>> {
+        let (expected, next) = {
+            let state = self.applied.read();
+            let next = (state.next_committee.as_ref()).map(|next| next.statement.clone());
+            (Attestation::from_state(&state), next)
+        };
+        let Some((expected, next)) = expected.zip(next) else {
+            return Vec::new();
+        };
+        let calls = (next.members.iter()).map(|member| self.await_attestation(member, expected));
+        let calls = FuturesUnordered::from_iter(calls);
+        let has_changed =
+            |state: &ClusterState| (Attestation::from_state(state) != Some(expected)).then_some(());
+        tokio::select! {
+            attestations = calls.take(next.get_majority()).collect() => attestations,
+            () = self.applied.wait_for_ledger(has_changed) => Vec::new(),
+        }
+    }
+
+    /// Asks `member` until it has signed `expected`.
+    async fn await_attestation(
+        &self,
+        member: &Member,
+        expected: Attestation,
+    ) -> Signed<Attestation> {
+        let blobs_length = (self.applied.read().list_public_blobs())
+            .map(|blob| blob.length)
+            .sum();
+        let (endpoint, mut timeout) = (
+            get_endpoint(member),
+            compute_blob_store_timeout(blobs_length),
+        );
+        loop {
+            let request = AttestSuccessor(self.applied.get_index());
+            let response = match member.id == self.node.get_coordinator_id() {
+                true => self.issue_attestation().await,
+                false => self.node.client.call(&endpoint, request, timeout).await,
+            };
+            // A timeout cancels the member's download, which must not happen at every attempt.
+            if (response.as_ref()).is_err_and(|status| status.code() == Code::DeadlineExceeded) {
+                timeout = timeout.saturating_mul(2);
+            }
+            if let Ok(signed) = response
+                && (signed.signer, signed.statement) == (endpoint.principal, expected)
+                && signed.verify(member.signing_key).is_ok()
+            {
+                return signed;
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+}
