@@ -1,17 +1,22 @@
 //! Models, optimizer states, sums and audit data: stored under their hash, and copied between
 //! coordinators on demand.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use proofgate_core::{BlobRef, Principal, timeouts::compute_blob_store_timeout};
+use parking_lot::Mutex;
+use proofgate_core::{
+    BlobRef, Digest, Principal, Signed,
+    state::{ModelChange, Operation, Order},
+    timeouts::compute_blob_store_timeout,
+};
 use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, StreamLoad, download_blob};
-use proofgate_proto::blob::ReadBlob;
+use proofgate_proto::{MAX_BLOB_BYTES, blob::ReadBlob};
 use proofgate_transport::{DownloadChunks, Endpoint, Peer, Status, call_hedged};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use super::blob_files::BlobFiles;
@@ -33,6 +38,18 @@ const MAINTENANCE_DELAY: Duration = Duration::from_secs(1);
 /// Each pass reads and hashes the model, so a large one is checked less often.
 const MAINTENANCE_BYTES_PER_SECOND: f64 = 50e6;
 
+/// Returns the longest time from the start of the copies of a model to the logging of its order.
+pub(super) fn compute_order_timeout() -> Duration {
+    compute_blob_store_timeout(MAX_BLOB_BYTES as u64)
+}
+
+/// Exempts a blob from garbage collection until its order is logged.
+struct BlobPin {
+    /// The lowest index that the order can have in the operators' chain.
+    first_order_index: usize,
+    expiry: Instant,
+}
+
 pub(super) struct BlobStore {
     node: Arc<Node>,
     replica: Arc<Replica>,
@@ -41,6 +58,7 @@ pub(super) struct BlobStore {
     files: Arc<BlobFiles>,
     cache: BlobCache,
     writers: Arc<Semaphore>,
+    pins: Mutex<HashMap<Digest, BlobPin>>,
     pub load: StreamLoad,
 }
 
@@ -60,6 +78,7 @@ impl BlobStore {
             leader_connection,
             cache: BlobCache::default(),
             writers: Arc::new(Semaphore::new(MAX_WRITE_COUNT)),
+            pins: Mutex::default(),
             load: StreamLoad::default(),
         }))
     }
@@ -69,6 +88,7 @@ impl BlobStore {
         peer: Peer,
         StoreBlob(blob): StoreBlob,
     ) -> Result<(), Status> {
+        self.pin_blob(blob);
         // The copy completes even after the caller has its majority, since this coordinator needs the blob too.
         let copy = tokio::spawn(async move {
             let stored = self
@@ -77,6 +97,31 @@ impl BlobStore {
             self.write_blob(blob, stored.as_bytes().clone()).await
         });
         copy.await.map_err(to_retry)?
+    }
+
+    fn pin_blob(&self, blob: BlobRef) {
+        let pin = BlobPin {
+            first_order_index: self.applied.read().operator_chain.get_orders().len(),
+            expiry: Instant::now() + 2 * compute_order_timeout(),
+        };
+        self.pins.lock().insert(blob.hash, pin);
+    }
+
+    /// Removes the pins that have expired or whose order is logged, and lists the others.
+    fn list_pinned_blobs(&self, orders: &[Arc<Signed<Order>>]) -> Vec<Digest> {
+        let mut pins = self.pins.lock();
+        pins.retain(|&hash, pin| {
+            let mut later = orders.iter().skip(pin.first_order_index);
+            let is_ordered = later.any(|order| match order.statement.operation {
+                Operation::LoadModel { state, .. }
+                | Operation::ReplaceModel(ModelChange { state, .. }) => {
+                    state.list_blobs().iter().any(|blob| blob.hash == hash)
+                }
+                _ => false,
+            });
+            !is_ordered && Instant::now() < pin.expiry
+        });
+        pins.keys().copied().collect()
     }
 
     /// Lists the other coordinators, `holder` first.
@@ -177,9 +222,10 @@ impl BlobStore {
         self.write_blob(blob, bytes).await.map(|()| blob)
     }
 
-    /// Makes `bytes` durable on a majority of coordinators, which need not include this one.
+    /// Makes the `bytes` of an order durable on a majority of coordinators, which need not include this one.
     pub async fn replicate_blob(&self, bytes: Bytes) -> Result<BlobRef, Status> {
         let (blob, peers) = (self.cache_blob(bytes.clone()).await, self.list_peers());
+        self.pin_blob(blob);
         let remote = peers.iter().map(|peer| {
             self.node
                 .client
@@ -283,7 +329,7 @@ impl BlobStore {
     }
 
     pub async fn maintain_blobs(self: Arc<Self>) -> Infallible {
-        let mut collected_at = 0;
+        let (mut collected_at, mut missing_model) = (0, None);
         loop {
             _ = timeout(
                 MAINTENANCE_INTERVAL,
@@ -293,7 +339,10 @@ impl BlobStore {
             .await;
             sleep(MAINTENANCE_DELAY).await;
             match self.maintain_once(collected_at).await {
-                Ok(certified) => collected_at = certified,
+                Ok(certified) => {
+                    collected_at = certified;
+                    missing_model = self.report_missing_model(missing_model);
+                }
                 Err(status) => {
                     tracing::warn!(cause = status.message(), "cannot maintain the stored blobs")
                 }
@@ -310,6 +359,22 @@ impl BlobStore {
         }
     }
 
+    /// Returns the hash of the current model if its files are missing, and raises an alarm if they were
+    /// after the `previous` pass too.
+    fn report_missing_model(&self, previous: Option<Digest>) -> Option<Digest> {
+        let (state, _) = self.applied.read().model?;
+        let blob = (state.list_blobs().into_iter()).find(|&blob| !self.has_blob(blob))?;
+        let hash = state.model.hash;
+        if previous == Some(hash) {
+            let message = format!(
+                "cannot restore blob {} of the current model {hash}",
+                blob.hash
+            );
+            self.node.monitor.raise_alarm("missing_model", message);
+        }
+        Some(hash)
+    }
+
     /// Restores missing blobs and, if a round was certified after `collected_at`, collects garbage.
     async fn maintain_once(&self, collected_at: u64) -> Result<u64, Status> {
         let file_names = list_file_names(&self.files.directory).map_err(to_retry)?;
@@ -321,9 +386,14 @@ impl BlobStore {
                 self.cache
                     .evict_superseded(&public_blobs, &latest.statement);
             }
+            let pinned = self.list_pinned_blobs(state.operator_chain.get_orders());
             (
                 state.certificates.len() as u64,
-                public_blobs.iter().map(|blob| blob.hash).collect(),
+                public_blobs
+                    .iter()
+                    .map(|blob| blob.hash)
+                    .chain(pinned)
+                    .collect(),
             )
         };
         if certified > collected_at {

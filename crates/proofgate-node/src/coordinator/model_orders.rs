@@ -13,9 +13,16 @@ use proofgate_proto::{
     operator::{LoadModel, OrderOutcome},
 };
 use proofgate_transport::{ChunkReader, Peer, Status};
+use tokio::time::Instant;
 
-use super::operator_api::{OperatorApi, log_order};
-use crate::node::run_blocking;
+use super::{
+    blobs::compute_order_timeout,
+    operator_api::{OperatorApi, log_order},
+};
+use crate::{
+    failpoint,
+    node::{run_blocking, to_retry},
+};
 
 pub(super) async fn load_model(
     api: Arc<OperatorApi>,
@@ -96,11 +103,16 @@ pub(super) async fn load_model(
             "expected an order to {operation}"
         )));
     }
+    let start = Instant::now();
     tokio::try_join!(
         api.blobs.replicate_blob(model_bytes),
         api.blobs.replicate_blob(state_bytes)
     )?;
+    failpoint::wait_while_armed("model_order").await;
     api.replica.catch_up().await?;
+    if start.elapsed() > compute_order_timeout() {
+        return Err(to_retry("the copies of the model may have expired"));
+    }
     log_order(&api, order).await
 }
 

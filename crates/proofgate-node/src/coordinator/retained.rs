@@ -7,9 +7,9 @@ use proofgate_core::{BlobRef, state::Transcript};
 use proofgate_proto::operator::{GetRetained, Retained};
 use proofgate_transport::{Peer, Status};
 
-use super::operator_api::OperatorApi;
+use super::{operator_api::OperatorApi, order_file::OrderFile};
 use crate::{
-    node::run_blocking,
+    node::{Node, run_blocking},
     raft::{AppliedState, Replica},
 };
 
@@ -31,18 +31,30 @@ pub(super) async fn get_retained(
     _: GetRetained,
 ) -> Result<Retained, Status> {
     let blobs = api.blobs.clone();
-    Ok(describe_retained(&api.applied, move |blob| blobs.has_blob(blob)).await)
+    Ok(describe_retained(&api.node, &api.applied, move |blob| blobs.has_blob(blob)).await)
 }
 
 pub(super) async fn describe_retained(
+    node: &Node,
     applied: &AppliedState,
     has_blob: impl Fn(BlobRef) -> bool + Send + 'static,
 ) -> Retained {
+    let identity_directory = node.config.identity_directory.clone();
+    let read_record = move || {
+        OrderFile::open(&identity_directory, false)
+            .ok()?
+            .get_stored()
+    };
+    let order_record = run_blocking(read_record).await;
     let (mut transcript, public_blobs, restorable) = {
         let state = applied.read();
+        let mut transcript = state.to_transcript(false);
+        if let Some(record) = order_record.filter(|it| !it.is_covered_by(&state.operator_chain)) {
+            transcript.orders = record.get_orders().to_vec();
+        }
         let find_state = |round| Some((round, state.get_certificate(round)?.statement.state));
         (
-            state.to_transcript(false),
+            transcript,
             Vec::from_iter(state.list_public_blobs()),
             Vec::from_iter(state.list_restorable_rounds().filter_map(find_state)),
         )

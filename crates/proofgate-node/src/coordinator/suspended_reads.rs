@@ -65,7 +65,10 @@ impl SuspendedReads {
 
     async fn get_retained(self: Arc<Self>, _: Peer, _: GetRetained) -> Result<Retained, Status> {
         let files = self.files.clone();
-        Ok(describe_retained(&self.applied, move |blob| files.has_blob(blob.hash)).await)
+        Ok(describe_retained(&self.node, &self.applied, move |blob| {
+            files.has_blob(blob.hash)
+        })
+        .await)
     }
 
     async fn list_certificates(

@@ -35,6 +35,8 @@ pub const AUDITS_DIRECTORY: &str = "audits";
 const STAGING_DIRECTORY: &str = ".staging";
 /// A staged file with this name stands for the removal of [`SIZES_FILE`].
 const NO_SIZES_FILE: &str = "no-sizes";
+/// Staged if the export drops its files of round 0.
+const NO_INITIAL_MODEL_FILE: &str = "no-initial-model";
 
 /// The contents of [`INDEX_FILE`].
 #[derive(Clone, Serialize, Deserialize)]
@@ -133,8 +135,8 @@ impl ExportDirectory<'_> {
     /// Returns the path of the file `name` of the latest committed export.
     pub fn get_path(self, name: &str) -> PathBuf {
         let staged = self.get_staged_path(name);
-        let is_removed = name == SIZES_FILE && self.get_staged_path(NO_SIZES_FILE).exists();
-        match self.is_committed() && (staged.exists() || is_removed) {
+        let is_removed = || self.list_removed_files().any(|removed| removed == name);
+        match self.is_committed() && (staged.exists() || is_removed()) {
             true => staged,
             false => self.0.join(name),
         }
@@ -142,6 +144,16 @@ impl ExportDirectory<'_> {
 
     pub fn get_staged_path(self, name: &str) -> PathBuf {
         self.0.join(STAGING_DIRECTORY).join(name)
+    }
+
+    /// Lists the files whose removal is staged.
+    fn list_removed_files(self) -> impl Iterator<Item = String> {
+        let initial = get_model_names(0).map(|name| (NO_INITIAL_MODEL_FILE, name));
+        (initial
+            .into_iter()
+            .chain([(NO_SIZES_FILE, SIZES_FILE.into())]))
+        .filter(move |(marker, _)| self.get_staged_path(marker).exists())
+        .map(|(_, name)| name)
     }
 
     fn is_committed(self) -> bool {
@@ -206,6 +218,14 @@ impl ExportDirectory<'_> {
         self.stage_file(staged, sizes.unwrap_or_default())
     }
 
+    /// Stages the removal of the files of round 0 if `is_removed`, and otherwise cancels it.
+    pub fn stage_initial_model_removal(self, is_removed: bool) -> anyhow::Result<()> {
+        match is_removed {
+            true => self.stage_file(NO_INITIAL_MODEL_FILE, ""),
+            false => remove_file(&self.get_staged_path(NO_INITIAL_MODEL_FILE)),
+        }
+    }
+
     /// Deletes the staged models and bundles for whose names `is_kept` does not hold.
     pub fn retain_staged(self, is_kept: impl Fn(&str) -> bool) -> anyhow::Result<()> {
         for directory in [MODELS_DIRECTORY, AUDITS_DIRECTORY] {
@@ -254,8 +274,8 @@ impl ExportDirectory<'_> {
         for path in paths.concat().iter().filter(|path| path.exists()) {
             move_file(path)?;
         }
-        if staging.join(NO_SIZES_FILE).exists() {
-            remove_file(&self.0.join(SIZES_FILE))?;
+        for name in self.list_removed_files() {
+            remove_file(&self.0.join(name))?;
         }
         sync_directories(self.0)?;
         move_file(&staging.join(INDEX_FILE))?;

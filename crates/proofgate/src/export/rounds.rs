@@ -34,6 +34,8 @@ pub struct RoundFiles<'a> {
     checked_hashes: BTreeMap<String, Digest>,
     /// Whether the coordinators have stopped answering, so that each further download would time out.
     pub has_timed_out: bool,
+    /// Whether the download of a blob that no coordinator has listed has timed out.
+    has_unlisted_timed_out: bool,
 }
 
 impl<'a> RoundFiles<'a> {
@@ -51,6 +53,7 @@ impl<'a> RoundFiles<'a> {
             known_hashes: manifest.map_or_else(BTreeMap::new, |it| it.statement.files.clone()),
             checked_hashes: BTreeMap::new(),
             has_timed_out: false,
+            has_unlisted_timed_out: false,
         }
     }
 
@@ -137,8 +140,18 @@ impl<'a> RoundFiles<'a> {
         }
         directory.retain_staged(|name| self.checked_hashes.contains_key(name))?;
 
+        // An earlier export may hold an initial model that was replaced, and whose successor has expired.
+        let initial = find_initial_state(retained.chain.get_orders(), directory);
+        let initial_names = get_model_names(0);
+        let is_initial_stale = initial.is_some()
+            && (initial_names.iter()).any(|name| {
+                directory.get_path(name).exists() && !self.checked_hashes.contains_key(name)
+            });
+        directory.stage_initial_model_removal(is_initial_stale)?;
+
         let exists = |name: &String| {
-            self.checked_hashes.contains_key(name) || directory.get_path(name).exists()
+            (self.checked_hashes.contains_key(name) || directory.get_path(name).exists())
+                && !(is_initial_stale && initial_names.contains(name))
         };
         let list_ended = |name| -> anyhow::Result<BTreeSet<u64>> {
             let mut rounds = list_rounds(&directory.0.join(name))?;
@@ -231,14 +244,18 @@ impl<'a> RoundFiles<'a> {
         if self.has_timed_out {
             return Err(Error::NotFound("an earlier download has timed out".into()));
         }
-        if let Some(blob) = blobs.iter().find(|&&blob| !retained.is_stored(blob))
-            && !(is_due && retained.quorum_error.is_none())
+        let unlisted = blobs.iter().find(|&&blob| !retained.is_stored(blob));
+        if let Some(blob) = unlisted
+            && (!is_due || retained.quorum_error.is_some() || self.has_unlisted_timed_out)
         {
             let message = format!("no coordinator that answers stores blob {}", blob.hash);
             return Err(Error::NotFound(message));
         }
         let result = download.await;
-        self.has_timed_out = matches!(result, Err(Error::Timeout { .. }));
+        if let Err(Error::Timeout { .. }) = result {
+            self.has_timed_out = unlisted.is_none();
+            self.has_unlisted_timed_out |= unlisted.is_some();
+        }
         result
     }
 

@@ -7,10 +7,10 @@ use proofgate_sim::workload::Topology;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::support::{
-    assert_contains,
+    DIMENSION, assert_contains,
     cluster::{TestCluster, create_settings},
     command::Shell,
-    parse_principal, wait_until,
+    parse_principal, wait_until, write_model,
 };
 
 const EXPORT: &str = "proofgate operator export --output export";
@@ -385,4 +385,71 @@ async fn the_last_export_of_a_random_history_verifies_and_restores() {
     let (state, _) = session.get_model_state(None).await.unwrap();
     cluster.kill_nodes();
     restore_export(&cluster, state.model.hash).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_lost_model_raises_an_alarm_and_the_export_has_the_earlier_ones() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let (banks, shell) = (cluster.open_banks(), &cluster.operator_shell);
+    cluster.run_round(&banks).await;
+    let ended = cluster.run_round(&banks).await;
+    let lost_hash = ended.certificate.statement.state.model.hash;
+    cluster.kill_nodes();
+    let coordinators = cluster.list_nodes(Role::Coordinator);
+    for &node in &coordinators {
+        (cluster.get_node_shell(node)).run_script(&format!("rm -f data/blobs/{lost_hash}"));
+    }
+    for &node in &coordinators {
+        cluster.start_node(node).unwrap();
+    }
+    let has_alarm = async || {
+        shell
+            .run_script("proofgate status")
+            .contains("missing_model")
+    };
+    wait_until("an alarm names the model", has_alarm).await;
+    shell.expect_error(&format!("{EXPORT} --timeout 10s"), "the model of round 2");
+    shell.run_script(&format!("{VERIFY}; test -e export/models/1.safetensors"));
+    cluster.run_operator("rollback 1");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_drops_an_initial_model_that_was_replaced_before_round_1() {
+    let cluster = TestCluster::start_minimal(create_retaining_settings(1)).await;
+    let (banks, shell) = (cluster.open_banks(), &cluster.operator_shell);
+    shell.run_script(EXPORT);
+    write_model(&shell.directory.join("new.safetensors"), &[1.0; DIMENSION]);
+    cluster.run_operator("load-model new.safetensors");
+    let ordered = cluster.operator.get_ordered_state().await.unwrap();
+    let initial = ordered.initial_model.unwrap().0.model;
+    wait_until("the initial model has expired", async || {
+        cluster.run_round(&banks).await;
+        let retained = cluster.operator.read_retained(Vec::new(), &[]).await;
+        !retained.unwrap().is_stored(initial)
+    })
+    .await;
+    shell.run_script(&format!("{EXPORT}; {VERIFY}"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_from_survivors_has_an_order_that_no_log_has_kept() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let shell = &cluster.operator_shell;
+    let survivor = parse_principal("coordinator-3");
+    cluster.kill_node(survivor);
+    cluster.run_operator("revoke bank-3");
+    let expected = cluster.operator.get_administration().await.unwrap().roster;
+    for lost in ["coordinator-1", "coordinator-2"] {
+        cluster.wipe_node(parse_principal(lost)).unwrap();
+    }
+    for node in cluster.list_nodes(Role::Coordinator) {
+        cluster.start_node(node).unwrap();
+    }
+    shell.expect_error(&format!("{EXPORT} --timeout 10s"), "any later order");
+    let roster: proofgate_core::state::Roster =
+        serde_json::from_str(&shell.read_text("export/roster.json")).unwrap();
+    assert_eq!(
+        roster.exclusions.revoked_keys,
+        expected.exclusions.revoked_keys
+    );
 }

@@ -4,7 +4,7 @@ use proofgate_client::{
     Error,
     audit::{self, AuditError},
 };
-use proofgate_core::{BankId, Digest, RoundSettings};
+use proofgate_core::{BankId, Digest, Role, RoundSettings};
 use proofgate_model::{OptimizerKind, TrainingSettings};
 
 use crate::support::{
@@ -267,4 +267,42 @@ async fn restore_loads_a_model_that_awaits_the_end_of_a_round() {
         let state = new_cluster.run_operator("log");
         assert_contains(state.lines().last().unwrap(), &model_hash);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_model_survives_the_rounds_that_end_before_its_order_is_logged() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let (banks, shell) = (cluster.open_banks(), &cluster.operator_shell);
+    cluster.run_round(&banks).await;
+    write_model(&shell.directory.join("new.safetensors"), &[1.0; DIMENSION]);
+    let model_hash = Digest(read_model(&shell.directory.join("new.safetensors")).get_hash());
+    let list_paths = |hash: Digest| {
+        let nodes = cluster.list_nodes(Role::Coordinator).into_iter();
+        let directories = nodes.map(|node| cluster.get_directory().get_node(node).get_data_path());
+        Vec::from_iter(directories.map(|path| path.join(format!("blobs/{hash}"))))
+    };
+    let count_copies = |hash| list_paths(hash).iter().filter(|it| it.exists()).count();
+
+    let failpoint = cluster.get_directory().get_path().join("model_order");
+    std::fs::write(&failpoint, "fail").unwrap();
+    let script =
+        "exec proofgate operator load-model new.safetensors --after-current-round --timeout 10m";
+    let mut command = shell.build_command(script).spawn().unwrap();
+    wait_until("the model is copied", async || {
+        count_copies(model_hash) == 3
+    })
+    .await;
+    let garbage = Digest::compute(b"garbage");
+    for path in list_paths(garbage) {
+        std::fs::write(path, "garbage").unwrap();
+    }
+    wait_until("the garbage is collected", async || {
+        cluster.run_round(&banks).await;
+        count_copies(garbage) == 0
+    })
+    .await;
+    let copy_count = count_copies(model_hash);
+    std::fs::remove_file(failpoint).unwrap();
+    assert!(command.wait().unwrap().success());
+    assert_eq!(copy_count, 3);
 }
