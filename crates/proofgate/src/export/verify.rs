@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, ensure};
-use proofgate_client::audit::{self, AuditBundle};
+use proofgate_client::audit::{self, AuditBundle, AuditError};
 use proofgate_core::{
     BlobRef, CommitteeChain, Consortium, CoordinatorId, Digest, Principal, Role, RoundSettings,
     state::{ClusterState, OperatorChain, OrderedState, Roster, find_due_replacement},
@@ -206,10 +206,32 @@ impl Verifier<'_> {
         Ok(())
     }
 
+    /// Returns whether the operators' latest sizes, if there are any, have at least `class_floor`.
+    fn has_class_floor(&self, class_floor: u32) -> bool {
+        self.chain.is_some_and(|chain| {
+            chain
+                .find_sizes()
+                .is_none_or(|sizes| sizes.class_floor >= class_floor)
+        })
+    }
+
     /// Returns whether the bundle lacks proofs that its round has retained.
-    fn verify_bundle(&self, round: u64) -> anyhow::Result<bool> {
+    fn verify_bundle(&mut self, round: u64) -> anyhow::Result<bool> {
         let bundle = AuditBundle::decode(&self.directory.read_file(&get_bundle_name(round))?)?;
-        audit::verify_with_certificates(self.consortium, &bundle, None, &self.index.certificates)?;
+        let run_audit = |consortium: &Consortium| {
+            audit::verify_with_certificates(consortium, &bundle, None, &self.index.certificates)
+        };
+        match run_audit(self.consortium) {
+            Err(AuditError::ClassFloor { found, required }) if self.has_class_floor(required) => {
+                let mut previous = self.consortium.clone();
+                previous.class_floor = Some(found);
+                run_audit(&previous)?;
+                self.lines.push(format!(
+                    "note: round {round} ran under earlier sizes with class_floor {found}; consortium.toml now requires {required}"
+                ));
+            }
+            result => drop(result?),
+        }
         ensure!(
             bundle.certificates.last().map(|it| &it.statement)
                 == self.index.find_certificate(round),

@@ -1,0 +1,7 @@
+# Raising `class_floor` made every export invalid
+
+- **Found by** a model tester.
+- **Symptom.** After the documented steps, `audit verify-export` stopped at the first earlier round with "class_floor of the round is 3".
+- **Cause.** It audited every round against the current floor.
+- **Fix.** If the operators' latest sizes meet the floor, or are removed, an earlier round is audited against its own floor and named in the output. `audit verify` of that round alone still fails.
+- **Test.** The last steps of the test of `set-sizes` in `crates/proofgate/tests/operations/sizes.rs`.
