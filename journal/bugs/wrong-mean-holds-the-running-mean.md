@@ -39,4 +39,4 @@ The full support of 28% for each direction had failed earlier, with or without o
 - **One wrong bank of up to eight** holds the mean off, as it does in plain FedAvg: by 2.8 deviations for a score in thousands at one of five, with a ROC-AUC of 0.62 instead of 0.90. An honest bank with another mean sends the same.
   `known_issue_wrong_mean_of_one_bank_in_five_is_omitted`.
 - **A far honest mean is limited** if no second bank is near it. With [the lower support](two-honest-banks-pass-for-a-wrong-unit.md) and a spread of 10 deviations, 31%, 14%, 2% and 0% of the channels end over half a deviation off with 5, 7, 10 and 20 banks.
-  At most 1% oscillate. It cost at most 0.002 of ROC-AUC on the rows of all banks. `known_issue_far_change_of_one_honest_bank_has_the_plain_mean`.
+  At most 1% oscillated, and up to 8% do with [the flags](two-groups-cancel-their-support.md). It cost at most 0.002 of ROC-AUC on the rows of all banks. `known_issue_far_change_of_one_honest_bank_has_the_plain_mean`.

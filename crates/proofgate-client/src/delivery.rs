@@ -388,7 +388,7 @@ pub(crate) fn derive_state(
         announcement
             .derive_sum_weights(aggregate.get_total_weight(), publication.participant_count),
     )?
-    .equalize_tensors(rules_version, model, aggregate.get_values())?;
+    .equalize_tensors(rules_version, model, state, aggregate.get_values())?;
     check_derived(
         "model",
         Some(Digest(next.model.get_hash())),

@@ -21,8 +21,13 @@ const LEVEL_RATIO: f64 = 4.0;
 /// Opposite shifts cancel in a sum, so each level but the first also has a code for its absolute value.
 const MAGNITUDE_COUNT: usize = SHIFT_LEVEL_COUNT - 1;
 
-/// The codes per channel: the levels of the shift and of the growth, the magnitudes, and two flags for the fall.
-pub(crate) const CODE_COUNT: usize = SHIFT_LEVEL_COUNT + GROWTH_LEVEL_COUNT + MAGNITUDE_COUNT + 2;
+/// Three flags for a change beyond the first level: of a rising mean, a falling mean and a rising variance.
+/// That level's sum does not count such banks, because the others' changes cancel theirs. Two flags for the [`Fall`] follow.
+const FLAG_COUNT: usize = 5;
+
+/// The codes per channel: the levels of the shift and of the growth, the magnitudes, and the flags.
+pub(crate) const CODE_COUNT: usize =
+    SHIFT_LEVEL_COUNT + GROWTH_LEVEL_COUNT + MAGNITUDE_COUNT + FLAG_COUNT;
 
 /// The ceiling of the bound. A bank's own category of a one-hot feature shifts its mean that far.
 pub(crate) const MAX_LEVEL_BOUND: f64 = 8.0;
@@ -144,15 +149,29 @@ impl Levels {
         let shift =
             (f64::from(trained.mean) - f64::from(base.mean)) / unit.sqrt() * SHIFT_PER_DEVIATION;
         let growth = (f64::from(trained.variance) - f64::from(base.variance)) / unit;
+        let flags: [bool; FLAG_COUNT] = [
+            shift > self.shift_widths[0],
+            shift < -self.shift_widths[0],
+            growth > self.growth_widths[0],
+            fall >= Fall::Steep,
+            fall >= Fall::Steepest,
+        ];
         let fills = list_fills(shift, &self.shift_widths)
             .chain(list_fills(growth, &self.growth_widths))
             .chain(list_fills(shift.abs(), &self.shift_widths).skip(1))
-            .chain([Fall::Steep, Fall::Steepest].map(|least| f64::from(fall >= least)));
+            .chain(flags.map(f64::from));
         for (code, fill) in codes.iter_mut().zip(fills) {
             *code = (fill * f64::from(MAX_COORDINATE_BOUND)).round() as i16;
         }
         let is_clipped = shift.abs() > self.shift_widths[0] || growth.abs() > self.growth_widths[0];
         (shift.abs().max(growth.abs()), is_clipped)
+    }
+
+    /// Counts the levels that a falling variance can reach, in which it cancels the support of a rise.
+    fn count_fall_levels(&self) -> usize {
+        list_fills(-1.0, &self.growth_widths)
+            .take_while(|&fill| fill < 0.0)
+            .count()
     }
 
     /// Returns `base` after the change whose codes add up to `sums`. Zero codes leave it unchanged.
@@ -174,12 +193,23 @@ impl Levels {
             std::array::from_fn(|index| f64::from(sums[index]) / full_sum);
         let (shift_fills, remainder) = fills.split_at(SHIFT_LEVEL_COUNT);
         let (growth_fills, remainder) = remainder.split_at(GROWTH_LEVEL_COUNT);
-        let (magnitudes, flags) = remainder.split_at(MAGNITUDE_COUNT);
+        let magnitudes = &remainder[..MAGNITUDE_COUNT];
+        let [
+            ..,
+            far_rise_share,
+            far_fall_share,
+            far_growth_share,
+            steep_share,
+            steepest_share,
+        ] = fills;
         let (unit, variance) = (get_variance_unit(base), f64::from(base.variance));
 
         // A bank beyond the supported levels is limited to them, and one that fills two more counts
         // as unchanged. A variance cannot fall that far.
-        let count = count_admitted(growth_fills, has_support);
+        let mut count = count_admitted(growth_fills, has_support);
+        if far_growth_share >= later_support {
+            count = count.max(self.count_fall_levels() + 1);
+        }
         let (supported_fills, [_, outlier_fill]) = split_admitted(growth_fills, count);
         let outlier_fill = outlier_fill.max(0.0);
         let supported = sum_levels(supported_fills, &self.growth_widths, outlier_fill);
@@ -188,25 +218,27 @@ impl Levels {
             _ => magnitudes[index - 1],
         });
         let max_count = count_admitted(&all_magnitudes, has_support);
-        let [rise, fall] = [1.0, -1.0].map(|sign| {
-            let fills = select_direction(shift_fills, magnitudes, sign);
-            let count = if fills[0] <= -min_support {
-                count_admitted(&fills, |_, fill| fill >= MIN_DIRECTION_SUPPORT).min(max_count)
-            } else {
-                max_count
-            };
-            let (supported_fills, [next_fill, second_fill]) = split_admitted(&fills, count);
-            // A wrong unit shifts a mean less than it raises the variance, so one more level suffices then.
-            let outlier_fill = next_fill.min(outlier_fill).max(second_fill);
-            sum_levels(&supported_fills[1..], &self.shift_widths[1..], outlier_fill)
-                - outlier_fill * self.shift_widths[0]
-        });
+        let [rise, fall] =
+            [(1.0, far_rise_share), (-1.0, far_fall_share)].map(|(sign, far_share)| {
+                let fills = select_direction(shift_fills, magnitudes, sign);
+                let count = if fills[0] <= -min_support {
+                    count_admitted(&fills, |_, fill| fill >= MIN_DIRECTION_SUPPORT).min(max_count)
+                } else {
+                    max_count
+                };
+                let count = count.max(if far_share >= later_support { 2 } else { 1 });
+                let (supported_fills, [next_fill, second_fill]) = split_admitted(&fills, count);
+                // A wrong unit shifts a mean less than it raises the variance, so one more level suffices then.
+                let outlier_fill = next_fill.min(outlier_fill).max(second_fill);
+                sum_levels(&supported_fills[1..], &self.shift_widths[1..], outlier_fill)
+                    - outlier_fill * self.shift_widths[0]
+            });
         let shift = shift_fills[0] * self.shift_widths[0] + (rise - fall);
 
         let plain = sum_levels(growth_fills, &self.growth_widths, 0.0);
-        let is_rare = flags[0] >= MIN_STEEP_SHARE;
-        let is_absent = flags[1] >= MIN_STEEP_SHARE
-            && flags[1] >= MIN_STEEPEST_SHARE * (1.0 - growth_fills[1].max(0.0));
+        let is_rare = steep_share >= MIN_STEEP_SHARE;
+        let is_absent = steepest_share >= MIN_STEEP_SHARE
+            && steepest_share >= MIN_STEEPEST_SHARE * (1.0 - growth_fills[1].max(0.0));
         // A variance that drops at all banks has the steepest fall too. That must not admit a wrong unit.
         let is_plausible =
             variance <= INITIAL_VARIANCE || plain <= MAX_MINORITY_GROWTH || supported <= -DEEP_FALL;

@@ -76,6 +76,11 @@ impl OptimizerState {
         self.as_bytes()[HEADER_LENGTH..].as_chunks().0
     }
 
+    /// Lists the moments and the remainders of a model with `dimension` trained coordinates.
+    pub(crate) fn list_vectors(&self, dimension: usize) -> impl Iterator<Item = &[[u8; 4]]> {
+        self.get_values().chunks_exact(dimension)
+    }
+
     /// Returns what the previous step has left unapplied; nothing after an exact step.
     pub(crate) fn get_remainders(&self) -> &[[u8; 4]] {
         let values = self.get_values();

@@ -223,8 +223,13 @@ fn train_equal_tensors(rules_version: u32, round_count: u64) -> (Model, StepResu
         let mut sum = generate_sum(round)[..910].to_vec();
         sum.copy_within(..300, 310);
         base = result.model.clone();
-        result =
-            (take_step(&result, &plan, &sum).equalize_tensors(rules_version, &base, &sum)).unwrap();
+        result = (take_step(&result, &plan, &sum).equalize_tensors(
+            rules_version,
+            &base,
+            &result.optimizer_state,
+            &sum,
+        ))
+        .unwrap();
         if let Some(step) = &result.compact_step {
             assert_eq!(step.apply_to(&base).unwrap(), result.model);
         }
@@ -241,6 +246,50 @@ fn tensors_that_are_trained_alike_stay_equal() {
     }
     let weights = train_equal_tensors(2, 1).1.model.to_flat();
     assert_ne!(weights[..300], weights[310..610]);
+}
+
+#[test]
+fn equal_tensors_with_different_remainders_are_not_copied() {
+    for first_sum in [[700, 30, 0], [700, 0, 30]] {
+        let tensors = ["a", "b", "c"].map(|name| create_vector(name, &[0.0]));
+        let mut result = start_from_zeros(1);
+        result.model = Model::from_tensors(&tensors, &[]).unwrap();
+        let compact = "step_bits = 4";
+        for (settings, sum) in [(compact, first_sum), (compact, [700, 0, 0]), ("", [0; 3])] {
+            let next = take_step(&result, &create_plan(settings, 3), &sum);
+            result = next
+                .equalize_tensors(3, &result.model, &result.optimizer_state, &sum)
+                .unwrap();
+        }
+        assert_eq!(
+            result.model.to_flat()[1..],
+            first_sum.map(|it| it as f32)[1..]
+        );
+    }
+}
+
+/// Returns the second of 20,000 weights after a round whose sum is 1 for it, and 100 for the first.
+fn publish_small_coefficient(settings: &str) -> f32 {
+    let mut sum = vec![0; 20_000];
+    sum[..2].copy_from_slice(&[100, 1]);
+    let plan = resolve_toml(&format!("scale = 1.0\n{settings}"), sum.len());
+    take_step(&start_from_zeros(sum.len()), &plan, &sum)
+        .model
+        .to_flat()[1]
+}
+
+#[test]
+fn default_step_publishes_a_coefficient_far_below_its_neighbors() {
+    assert_eq!(publish_small_coefficient(""), 1.0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the compact step withholds a small coefficient")]
+fn known_issue_compact_step_publishes_a_coefficient_far_below_its_neighbors() {
+    assert!(
+        publish_small_coefficient("step_bits = 4") > 0.5,
+        "known issue: the compact step withholds a small coefficient"
+    );
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::support::*;
 
 const SHIFT_LEVEL_COUNT: usize = 18;
 const MAGNITUDE_OFFSET: usize = 54;
-const CODE_COUNT: usize = 73;
+const CODE_COUNT: usize = 76;
 const FULL: i16 = MAX_COORDINATE_BOUND.cast_signed();
 const ROUND_COUNT: u64 = 30;
 const CHANGE_ROUND: u64 = 12;
@@ -409,6 +409,29 @@ fn variance_that_rises_at_a_fifth_of_the_banks_has_the_plain_mean() {
             });
             let context = (bank_count, changed_count, variance);
             assert_eq!(find_deviation(&outcomes, 0.7..=1.4), None, "{context:?}");
+        }
+    }
+}
+
+/// At the plain mean, the first levels of the two groups cancel, and the smaller one barely fills the second.
+#[test]
+fn two_groups_of_banks_keep_the_plain_mean() {
+    for layer in &LAYERS[..2] {
+        for far_count in 2..=4 {
+            for far in [
+                [8.0, 1.0],
+                [-12.0, 1.0],
+                [25.0, 1.0],
+                [0.0, 4.0],
+                [0.0, 8.0],
+            ] {
+                let outcomes = train_rounds(*layer, [10, 0], |round, bank| {
+                    let is_far = round >= CHANGE_ROUND && bank < far_count;
+                    Some(vec![if is_far { far } else { [0.0, 1.0] }])
+                });
+                let context = (layer, far_count, far);
+                assert_eq!(find_deviation(&outcomes, 0.95..=1.05), None, "{context:?}");
+            }
         }
     }
 }

@@ -185,15 +185,20 @@ fn large_rosters_get_fewer_bits() {
 }
 
 #[test]
-fn the_default_step_has_momentum_and_is_compact_for_a_large_model() {
+fn the_default_step_has_momentum_and_is_compact_only_in_version_2() {
     let with_momentum = |momentum| Optimizer::FedAvgM {
         learning_rate: 1.0,
         momentum,
     };
     for (text, dimension, expected) in [
-        ("", 16_384, (with_momentum(0.5), None)),
-        ("", 16_385, (with_momentum(0.5), Some(4))),
-        ("step_bits = 'exact'", 16_385, (with_momentum(0.5), None)),
+        ("", 16_385, (with_momentum(0.5), None)),
+        ("version = 2", 16_384, (with_momentum(0.5), None)),
+        ("version = 2", 16_385, (with_momentum(0.5), Some(4))),
+        (
+            "version = 2\nstep_bits = 'exact'",
+            16_385,
+            (with_momentum(0.5), None),
+        ),
         ("step_bits = 6", 4, (with_momentum(0.5), Some(6))),
         ("version = 1", 16_385, (with_momentum(0.9), None)),
     ] {

@@ -444,7 +444,7 @@ fn invalid_statistics_are_refused() {
             ]],
             "the mean NaN",
         ),
-        (vec![[base; 2]; 2], "statistics has 146 coordinates"),
+        (vec![[base; 2]; 2], "statistics has 152 coordinates"),
     ] {
         let update = ModelUpdate {
             statistics,

@@ -89,7 +89,9 @@ fn apply_and_evaluate(
     let values = aggregate.get_values();
     let weights = announcement.derive_sum_weights(aggregate.get_total_weight(), participant_count);
     let next = take_server_step(&model, &optimizer_state, plan, values, weights)
-        .and_then(|next| next.equalize_tensors(settings.get_version(), &model, values))
+        .and_then(|next| {
+            next.equalize_tensors(settings.get_version(), &model, &optimizer_state, values)
+        })
         .context("cannot apply the aggregate")?;
     let evaluation =
         announcement.evaluate_sum(settings, model_round, &model, aggregate, participant_count)?;
