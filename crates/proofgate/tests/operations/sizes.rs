@@ -126,6 +126,10 @@ async fn sizes_weight_the_model_but_not_the_report() {
     let verify_export = format!("proofgate audit verify-export export {options}");
     shell.run_script(&verify_export);
     cluster.run_operator("set-sizes export/sizes.csv");
+    shell.run_script("cp export/sizes.csv previous.csv");
+    set_class_floor(&cluster, 3);
+    shell.expect_error(&verify_export, "class_floor of the round is 2");
+    set_class_floor(&cluster, 2);
     let script = format!("sed -i s/700/7000/ export/sizes.csv; {verify_export}");
     shell.expect_error(&script, "sizes.csv does not follow");
 
@@ -135,6 +139,16 @@ async fn sizes_weight_the_model_but_not_the_report() {
     shell.run_script(&verify_export);
     set_class_floor(&cluster, 3);
     shell.expect_error(&audit, "class_floor of the round is 2");
+    assert_contains(
+        &shell.run_script(&verify_export),
+        "earlier sizes with class_floor 2",
+    );
+    cluster.run_operator("set-sizes previous.csv");
+    cluster.run_operator("export --output export");
+    assert_contains(
+        &shell.run_script(&verify_export),
+        "earlier sizes with class_floor 2",
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
