@@ -9,4 +9,5 @@
   `LimitSeals` sets no limit for it.
 - **Tests.** `every_rpc_denies_unknown_and_revoked_keys_unless_it_is_listed`, `unpinned_keys_read_no_state_and_hold_no_seal`.
 - **Cost.** An operator's certificate needs `add-operator` even for `status`. An ingest node gets 45 bytes per bank after each order.
-- **The tester's case** for the unenrolled bank fails in its control, since an enrolled bank now needs protocol version 3 for `ListOrders`. A copy that sends version 3 in both calls passes.
+- **The tester's case** for the unenrolled bank failed in its control for a while, which showed a regression: `ListOrders` refused a client of `bank.proto` that states protocol version 1, which 0.3 had served. Such a client gets settings of any
+  version again, since their encoding is the same. Only the auditors of 0.2 and 0.3, which would reject the rounds, are told to upgrade. The test of `operations::sizes` checks both.

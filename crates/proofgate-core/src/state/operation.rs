@@ -93,6 +93,8 @@ impl Operation {
     pub fn admits_protocol_version(&self, protocol_version: u32) -> bool {
         match self {
             _ if protocol_version == 0 => self.admits_unversioned_banks(),
+            // Release 0.3 gave these callers settings of any version. No release's auditor states 1.
+            Self::Configure(_) | Self::Upgrade(_) if protocol_version == 1 => true,
             Self::Configure(settings) => settings.training.get_version() <= protocol_version,
             Self::Upgrade(upgrade) => upgrade.settings.training.get_version() <= protocol_version,
             Self::RevokeNonMember(_) | Self::RecordRefusal { .. } | Self::RestateRevokedKeys(_) => {
