@@ -246,3 +246,75 @@ fn known_issue_round_stays_open_for_the_whole_of_an_overload() {
         "known issue: a round closes while its coordinators are overloaded"
     );
 }
+
+fn set_contact(node: &mut NodeHealth, silence_ms: u64, unresponsive_banks: &[u32]) {
+    node.bank_contact = Some(BankContact {
+        silence_ms,
+        unresponsive_banks: unresponsive_banks.iter().copied().map(BankId).collect(),
+    });
+}
+
+/// Returns the time until `is_done`, while each coordinator lacks one of the banks 2 to 4 during `isolation_ms`.
+fn run_isolation(
+    (cluster, leader): &mut (Cluster, TestLeader),
+    isolation_ms: std::ops::Range<u64>,
+    is_done: impl Fn(&Round) -> bool,
+) -> u64 {
+    leader.run_until(cluster, |leader, cluster| {
+        let is_isolated = isolation_ms.contains(&(leader.now.as_millis() as u64));
+        for node in &mut leader.health.nodes {
+            set_contact(node, 2_000 * u64::from(is_isolated), &[node.node.id + 1]);
+        }
+        is_done(cluster.get_round())
+    })
+}
+
+#[test]
+fn round_time_stops_while_banks_are_isolated_and_leaves_them_time_to_reconnect() {
+    for (start_ms, remaining_ms) in [(5_000, 15_000), (19_500, 5_000)] {
+        let mut scenario = start_round();
+        let closed_ms = run_isolation(&mut scenario, start_ms..100_000, |it| {
+            it.phase != Phase::Open
+        });
+        assert!(
+            closed_ms.abs_diff(100_000 + remaining_ms) <= 800,
+            "{closed_ms} ms"
+        );
+        assert_eq!(scenario.1.alarms[0].get_kind(), "unreachable_from_banks");
+    }
+}
+
+#[test]
+fn isolation_restarts_the_body_window_and_shares_the_limit_of_a_backlog() {
+    let limit_ms = DEADLINE_MS + MAX_BACKLOG_PAUSE.as_millis() as u64;
+    for (isolation_ms, restart_ms) in [(21_000..100_000, 100_000), (1_000..OUTAGE_MS, limit_ms)] {
+        let mut scenario = start_round();
+        for bank in 2..=4 {
+            let submission = scenario.0.prepare_valid(bank);
+            scenario.0.submit(&submission);
+        }
+        let window_ms = scenario.0.get_round().clock.get_body_window_ms();
+        let refused_ms = run_isolation(&mut scenario, isolation_ms, |it| {
+            it.ledger.get_pending_count() == 0
+        });
+        assert!(
+            refused_ms.abs_diff(restart_ms + window_ms) <= 800,
+            "{refused_ms} ms"
+        );
+    }
+}
+
+#[test]
+fn unresponsive_banks_hold_no_round_if_they_are_few_or_another_coordinator_had_later_contact() {
+    for (banks, other_silence_ms) in [
+        (&[1, 2, 3][..], 9_000),
+        (&[2, 3, 4], 500),
+        (&[2, 3, 4], 5_000),
+    ] {
+        let (mut cluster, mut leader) = start_round();
+        set_contact(&mut leader.health.nodes[0], 9_000, banks);
+        set_contact(&mut leader.health.nodes[1], other_silence_ms, &[2]);
+        leader.run_for(&mut cluster, DEADLINE_MS + 500);
+        assert_ne!(cluster.get_round().phase, Phase::Open);
+    }
+}

@@ -139,6 +139,7 @@ impl Pool {
                 uploads: load.uploads.clone(),
                 completed_upload_count: load.completed_upload_count,
                 bank_polls: load.bank_polls.clone(),
+                bank_contact: load.bank_contact.clone(),
             })
         })
     }
