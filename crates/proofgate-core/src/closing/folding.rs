@@ -36,6 +36,8 @@ pub struct FoldScheduler {
     previous: Option<(Duration, Duration)>,
     retry_at: Duration,
     consecutive_failure_count: u32,
+    /// The number of folds since the latest success that were cancelled for a silent holder.
+    replacement_count: u32,
     failure_counts: BTreeMap<Principal, u32>,
     /// The times of the first and of the latest failure of each holder since its latest success.
     failure_periods: BTreeMap<Principal, (Duration, Duration)>,
@@ -55,6 +57,9 @@ struct RunningFold {
     holders: Vec<Principal>,
     /// Its holders that were not suspect at the start.
     responsive_holders: Vec<Principal>,
+    /// The silence after which one of them is replaced. It doubles with each replacement, since a fold that
+    /// fills a link delays the heartbeats on it.
+    silence_timeout: Duration,
     /// Whether it needs a holder that was down or unreadable at the start.
     is_last_resort: bool,
 }
@@ -201,7 +206,11 @@ impl FoldScheduler {
             return FoldAction::Wait(Some(now + TICK_INTERVAL));
         };
         let (holders, participant_count) = (plan.shares.keys().copied(), plan.participant_count);
+        let has_suspect = (self.running.as_ref()).is_some_and(|it| it.has_suspect(inputs.health));
+        let replacement_count = self.replacement_count + u32::from(has_suspect);
         let running = RunningFold {
+            silence_timeout: inputs.health.timeouts.node_suspect
+                * (1 << replacement_count.min(MAX_DOUBLING_COUNT)),
             started_at: now,
             participant_count,
             decisions: plan.decisions.clone(),
@@ -223,7 +232,7 @@ impl FoldScheduler {
         if self.running.as_ref().is_some_and(is_no_better) {
             return FoldAction::Wait(Some(now + TICK_INTERVAL));
         }
-        self.running = Some(running);
+        (self.running, self.replacement_count) = (Some(running), replacement_count);
         FoldAction::Start(plan)
     }
 
@@ -243,7 +252,7 @@ impl FoldScheduler {
                 }
                 self.previous = Some((now, now - running.started_at));
                 (self.consecutive_failure_count, self.needs_recount) = (0, false);
-                self.has_holder_failed = false;
+                (self.replacement_count, self.has_holder_failed) = (0, false);
                 (self.failure_periods).retain(|node, _| !running.holders.contains(node));
             }
             Err(error) => {
@@ -458,6 +467,7 @@ fn is_verified(round: &Round, queue: &AcceptanceQueue) -> bool {
 
 impl RunningFold {
     fn has_suspect(&self, health: &ClusterHealth) -> bool {
-        (self.responsive_holders.iter()).any(|&node| health.is_suspect(node))
+        (self.responsive_holders.iter())
+            .any(|&node| health.get_silence(node) >= self.silence_timeout)
     }
 }

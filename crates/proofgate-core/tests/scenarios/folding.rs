@@ -108,6 +108,26 @@ impl Scenario {
         (round.ledger.get_accepted_count(), round.get_folded_count())
     }
 
+    /// Runs folds that each need `fold_duration`, for 10 minutes at most, and calls `disturb` before each tick.
+    /// Returns whether one has completed.
+    fn run_slow_folds(&mut self, fold_duration: Duration, disturb: impl Fn(&mut Self)) -> bool {
+        let mut running = None;
+        while self.get_counts().1 == 0 && self.leader.now < Duration::from_secs(600) {
+            self.leader.now += TICK_INTERVAL;
+            disturb(self);
+            let now = self.leader.now;
+            let ended = running.take_if(|&mut (end_at, _)| end_at <= now);
+            if let FoldAction::Start(plan) = self.step(ended.map(|(_, result)| result)) {
+                let timeout = FoldError::Holder(describe_plan(&plan).1[0]);
+                running = Some(match plan.range_timeout < fold_duration {
+                    true => (now + plan.range_timeout, Err(timeout)),
+                    false => (now + fold_duration, Ok(create_blob(&"slow"))),
+                });
+            }
+        }
+        self.get_counts().1 > 0
+    }
+
     fn complete_fold(&mut self, name: &str) -> BlobRef {
         assert_matches!(self.step(Some(Ok(create_blob(&name)))), FoldAction::Wait(_));
         create_blob(&name)
@@ -204,6 +224,36 @@ fn holder_that_fails_or_goes_silent_is_replaced_by_its_partner() {
         assert_eq!(scenario.start_fold(), (None, vec![get_ingest(2)], 2));
         assert!(scenario.leader.now < TICK_INTERVAL);
     }
+}
+
+/// A fold fills its holder's link, which delays that holder's heartbeats.
+#[test]
+fn fold_completes_although_its_holders_are_silent_in_turn() {
+    let delay_heartbeats = |scenario: &mut Scenario| {
+        let silent_id = 1 + scenario.leader.now.as_secs() as u32 % 2;
+        for id in 1..=2 {
+            scenario.leader.get_node(get_ingest(id)).silence =
+                Duration::from_secs((id == silent_id).into());
+        }
+    };
+    assert!(Scenario::start().run_slow_folds(Duration::from_secs(5), delay_heartbeats));
+}
+
+/// Full links also cause elections, and each leader starts with the shortest timeouts.
+#[test]
+#[should_panic(expected = "known issue: no fold completes on thin links")]
+fn known_issue_fold_of_15_s_completes_within_terms_of_30_s() {
+    let fold_duration = Duration::from_secs(15);
+    assert!(Scenario::start().run_slow_folds(fold_duration, |_| ()));
+    let change_leader = |scenario: &mut Scenario| {
+        if scenario.leader.now.as_millis().is_multiple_of(30_000) {
+            scenario.scheduler = FoldScheduler::default();
+        }
+    };
+    assert!(
+        Scenario::start().run_slow_folds(fold_duration, change_leader),
+        "known issue: no fold completes on thin links"
+    );
 }
 
 #[test]
