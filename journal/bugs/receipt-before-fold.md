@@ -23,4 +23,7 @@ for `data_lost` remain, for a round that 0.3 began.
 **Test.** `receipts::lost_body_without_a_receipt_blocks_and_voids_no_receipt`, which was an expected failure, the revocations in `receipts`, `lost_bodies`, and `scenarios/folding.rs`. In the simulation, a round may lose data only under a leader that acts as 0.3.
 
 **Cost.** A receipt waits for a fold, and coordinators write more sums. With the first fix, receipt p99 in the standard burst rose from 40-57 ms to 249-251 ms ([runs](../cost-of-the-fixes.md)). Now the mask sums of the last
-acceptances also follow the last fold and its log entry, instead of running beside it. A new leader has the unfolded submissions verified again. A lost body is awaited for the body window, no longer for half a round.
+acceptances also follow the last fold and its log entry, instead of running beside it. A new leader has the unfolded submissions verified again.
+
+**A regression of the fix.** A model tester found that an outage of 15 s of both holders then refused a bank at 1.5 Mbit/s: only an accepted body was awaited for half a round, and a pending one for the body window. Now every
+body that was ever logged as stored gets the longer wait (`folding::lost_body_is_awaited_for_half_a_round_duration`). One that is lost before its verdicts, and whose bank is gone, delays its round that long too.

@@ -371,7 +371,7 @@ pub fn compute_outage_margin(round_duration: Duration) -> Duration {
     MAX_OUTAGE_MARGIN.min(round_duration / 4)
 }
 
-/// Returns the wait for an accepted body that no reachable node holds, after which the round is aborted.
+/// Returns the wait for a stored body that no reachable node holds. Its bank may have to upload all of it again.
 pub fn compute_lost_body_timeout(settings: &RoundSettings, body_window: Duration) -> Duration {
     (settings.duration / 2).max(body_window)
 }

@@ -7,6 +7,7 @@
 //! The bodies expire together, once none is awaited, so a bank may resume until then.
 
 use std::{
+    cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
     time::Duration,
 };
@@ -86,8 +87,7 @@ enum NodeFailure {
 struct MissingBody {
     /// The holders in the log, all of which are lost.
     holders: Vec<Holder>,
-    is_accepted: bool,
-    /// Whether the service had the body and lost it. Its bank then gets the whole window.
+    /// Whether the service had the body and lost it. It is then awaited for [`compute_lost_body_timeout`].
     is_lost: bool,
     /// The part of the body window that has passed.
     waited: Duration,
@@ -341,6 +341,7 @@ impl BodyWait {
     ) {
         let mut previous = std::mem::take(&mut self.bodies);
         let mut lost_banks = Vec::new();
+        let stored = LazyCell::new(|| BTreeSet::from_iter(round.ledger.get_stored()));
         for attempt in round.list_needed_bodies() {
             let is_known_lost = previous
                 .get(&attempt.id)
@@ -351,12 +352,10 @@ impl BodyWait {
                 continue;
             }
             let mut body = previous.remove(&attempt.id).unwrap_or_default();
-            let is_accepted = attempt.status != AttemptStatus::Pending;
-            let is_lost = is_accepted || !attempt.holders.is_empty();
+            let is_lost = attempt.status != AttemptStatus::Pending || stored.contains(&attempt.id);
             if is_lost && !body.is_lost {
                 lost_banks.push(attempt.id.bank);
             }
-            body.is_accepted = is_accepted;
             body.is_lost |= is_lost;
             body.holders.clone_from(&attempt.holders);
             self.bodies.insert(attempt.id, body);
@@ -441,14 +440,13 @@ impl BodyWait {
         health: &ClusterHealth,
     ) -> impl Iterator<Item = BodyState> {
         let window = Duration::from_millis(round.clock.get_body_window_ms());
-        let lost_body_timeout = compute_lost_body_timeout(&round.settings, window);
         let until_deadline = Duration::from_millis(round.clock.get_remaining_ms());
         let (body_length, timeouts) = (get_body_length(round), health.timeouts);
         self.bodies.iter().map(move |(&id, body)| {
-            let limit = if body.is_accepted {
-                lost_body_timeout
-            } else {
-                window + RESUMPTION_ALLOWANCE * u32::from(body.rate.has_resumed())
+            let window = window + RESUMPTION_ALLOWANCE * u32::from(body.rate.has_resumed());
+            let limit = match body.is_lost {
+                true => compute_lost_body_timeout(&round.settings, window),
+                false => window,
             };
             let remaining = until_deadline + limit.saturating_sub(body.waited);
             let is_silent = body.get_remaining_silence(round, &timeouts).is_zero();

@@ -349,6 +349,29 @@ fn lost_body_blocks_no_other_acceptance_and_is_refused_alone() {
     );
 }
 
+/// The body window of 4 s is meant for the end of an upload, not for a whole second one.
+#[test]
+fn lost_body_is_awaited_for_half_a_round_duration() {
+    for is_reported in [false, true] {
+        let mut scenario = Scenario::start();
+        scenario.start_fold();
+        scenario.complete_fold("first");
+        let (proof, submission) = scenario.cluster.prepare(2, ProofKind::Valid(0));
+        let id = scenario.verify_submission((proof, submission.clone()), [1, 2]);
+        for node in 1..=2 {
+            if is_reported {
+                (scenario.cluster).report_body(node, &submission, BodyReport::Lost);
+            } else {
+                scenario.leader.get_node(get_ingest(node)).silence = NODE_LOST_TIMEOUT;
+            }
+        }
+        scenario.leader.run_for(&mut scenario.cluster, 29_000);
+        assert_eq!(scenario.get_status(id), AttemptStatus::Pending);
+        scenario.leader.run_for(&mut scenario.cluster, 2_000);
+        assert_matches!(scenario.get_status(id), AttemptStatus::Refused(_));
+    }
+}
+
 #[test]
 fn silent_holders_are_tried_one_at_a_time() {
     let mut scenario = Scenario::start();
