@@ -201,8 +201,7 @@ impl Store {
         }
     }
 
-    /// Writes a receipt without syncing it. Until [`Self::remove_submission`] syncs it, sending the
-    /// saved submission again recovers it.
+    /// Saves a receipt durably, since the service repeats it only while it retains the round.
     pub fn save_receipt(&self, file: ReceiptFile) -> Result<(), FileError> {
         let round = file.accepted.receipt.get_round();
         let path = self.get_receipt_path(round);
@@ -228,7 +227,7 @@ impl Store {
         write().map_err(describe_failure(directory, &operation))
     }
 
-    /// Removes the submission of an ended round, after making its receipt durable.
+    /// Removes the submission of an ended round, after syncing its receipt, whose writer may have crashed.
     pub fn remove_submission(&self, round: u64) -> Result<(), FileError> {
         let (receipt, submission) = (
             self.get_receipt_path(round),
@@ -408,14 +407,14 @@ fn decode_checked<T>(
     }
 }
 
-/// Replaces the JSON file at `path` atomically, without syncing it.
+/// Replaces the JSON file at `path` atomically and durably.
 pub(crate) fn replace_json(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
     write_json(path, value).map_err(|error| FileError::new(path, error))
 }
 
 fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    write_temporary_file(path, &serde_json::to_vec(value)?)?.persist(path)?;
-    Ok(())
+    write_synced_file(path, &serde_json::to_vec(value)?)?;
+    sync_parent(path)
 }
 
 /// Replaces the record at `path` atomically.
@@ -425,13 +424,14 @@ fn replace_record<T: Serialize>(path: &Path, version: u8, value: &T) -> Result<(
 
 /// Replaces the file at `path` atomically.
 pub(crate) fn replace_file(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
-    let replace = || {
-        let file = write_temporary_file(path, bytes)?;
-        file.as_file().sync_all()?;
-        file.persist(path)?;
-        Ok(())
-    };
-    replace().map_err(|error: io::Error| FileError::new(path, error))
+    write_synced_file(path, bytes).map_err(|error| FileError::new(path, error))
+}
+
+fn write_synced_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let file = write_temporary_file(path, bytes)?;
+    file.as_file().sync_all()?;
+    file.persist(path)?;
+    Ok(())
 }
 
 fn encode_record(version: u8, value: &impl Serialize) -> Vec<u8> {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use proofgate_core::Role;
+use tokio::time::timeout;
 
 use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_for, wait_until};
 
@@ -53,6 +54,11 @@ async fn leave_path(fault: PathFault) {
                 let has_sent_block = async || link.state.lock().sent_bytes > 300_000;
                 wait_until("the first block", has_sent_block).await;
                 link.state.lock().black_hole_address = address;
+                // The upload also moves once the connection has timed out, which is too late.
+                let has_moved = async || link.state.lock().sent_bytes > 600_000;
+                timeout(Duration::from_secs(10), wait_until("a move", has_moved))
+                    .await
+                    .expect("the upload stays on a path that drops large packets");
             };
             tokio::join!(send, start_black_hole).0
         }

@@ -152,6 +152,30 @@ async fn an_unusable_state_directory_is_found_before_training_and_a_limited_one_
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn submit_syncs_the_file_and_the_directory_of_a_receipt_and_of_a_refusal() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    cluster.open_round().await;
+    let shell = preload_host_faults(cluster.get_bank_shell(1));
+    shell.run_script(GET_MODEL);
+    train_model(&shell.directory, 1.0);
+    shell.run_script(SUBMIT);
+    // The next `submit` saves the refusal of its second commitment, and then the receipt of the first.
+    shell.run_script("rm state/*/submission-* state/*/receipts/*");
+    shell
+        .with_variable("SYNC_LOG", "syncs.log")
+        .run_script(SUBMIT);
+    let synced_paths = shell.run_script("cat syncs.log");
+    for directory in ["/refusals", "/receipts"] {
+        let mut paths = synced_paths.lines();
+        let is_file_synced = paths.any(|path| path.contains(&format!("{directory}/")));
+        assert!(
+            is_file_synced && paths.any(|path| path.ends_with(directory)),
+            "{directory} is not durable after these syncs:\n{synced_paths}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn doctor_tries_every_node_and_names_the_problems_of_a_host_and_its_key() {
     let cluster = TestCluster::create(0, 1, create_long_settings())
         .start_nodes()

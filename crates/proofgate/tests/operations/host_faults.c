@@ -6,6 +6,7 @@
 #include <netdb.h>
 #include <netinet/tcp.h>
 #include <stdarg.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 #include <sys/stat.h>
@@ -33,7 +34,19 @@ int open64(const char *path, int flags, ...) {
     return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }
 
+/* Appends the path of `descriptor` to the file that the variable SYNC_LOG names. */
+static void record_sync(int descriptor) {
+    const char *log_path = getenv("SYNC_LOG");
+    if (!log_path) return;
+    char link[32], path[4096];
+    snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
+    int length = readlink(link, path, sizeof path), log = open64(log_path, O_WRONLY | O_CREAT | O_APPEND, 0600);
+    if (length > 0) dprintf(log, "%.*s\n", length, path);
+    close(log);
+}
+
 int fsync(int descriptor) {
+    record_sync(descriptor);
     struct stat status;
     int is_directory = fstat(descriptor, &status) == 0 && S_ISDIR(status.st_mode);
     if (has_fault(is_directory ? "no_directory_sync" : "no_file_sync")) return fail_with(EINVAL);
