@@ -1,6 +1,6 @@
 //! Tells banks that send nothing from banks whose packets do not arrive.
 //!
-//! While too few banks send, a few connections are pinged. If those do not answer, all are.
+//! While no bank sends, a few connections are pinged. If those do not answer, all are.
 
 use std::{
     cmp::Reverse,
@@ -18,11 +18,7 @@ use tokio::time::Instant;
 
 use crate::{Peer, keepalive::Activity};
 
-/// One connected bank in this many may have another route, such as a bank at the server's own site.
-const LOCAL_BANK_DIVISOR: usize = 10;
-const MAX_LOCAL_BANK_COUNT: usize = 8;
-/// A sample has this many banks more than may be local.
-const SAMPLE_MARGIN: usize = 3;
+const SAMPLE_SIZE: usize = 3;
 
 /// The connections of banks to one server.
 #[derive(Default)]
@@ -34,7 +30,7 @@ struct State {
     open: HashMap<u64, (Peer, Arc<Activity>)>,
     /// Each bank's latest closed connection, until a later contact.
     closed: HashMap<Peer, Response>,
-    /// The latest time since which more banks have responded than may be local.
+    /// The latest response of any bank that a poll has seen.
     contact_time: Option<Instant>,
     pings: Pings,
 }
@@ -109,28 +105,24 @@ impl State {
     fn probe_banks(&mut self, is_enrolled: impl Fn(&Peer) -> bool) -> Option<Vec<BankId>> {
         let banks = self.list_banks(is_enrolled);
         let connected = banks.iter().filter(|(_, it)| !it.has_disconnected);
-        let local_count = MAX_LOCAL_BANK_COUNT.min(connected.clone().count() / LOCAL_BANK_DIVISOR);
-        let contact_time = banks.get(local_count)?.1.time;
-        // One local bank's response can advance the time to another bank's old one.
-        let is_answered = match self.pings {
-            Pings::None => true,
-            Pings::Sample(sent_at) | Pings::All(sent_at) => contact_time >= Some(sent_at),
-        };
-        self.contact_time = self.contact_time.max(contact_time);
-        if is_answered {
-            self.pings = Pings::None;
-            self.closed.retain(|_, it| it.time > contact_time);
+        let contact_time = banks.first()?.1.time;
+        if contact_time > self.contact_time {
+            (self.contact_time, self.pings) = (contact_time, Pings::None);
+            self.closed.clear();
         }
         let (pings, bank_count) = match self.pings {
             Pings::None if self.contact_time?.elapsed() >= BANK_PING_INTERVAL => {
-                (Pings::Sample(Instant::now()), local_count + SAMPLE_MARGIN)
+                (Pings::Sample(Instant::now()), SAMPLE_SIZE)
             }
             Pings::Sample(sent_at) if sent_at.elapsed() >= BANK_PING_INTERVAL => {
                 (Pings::All(Instant::now()), banks.len())
             }
             Pings::All(sent_at) if sent_at.elapsed() >= STALL_TIMEOUT => {
-                let silent = connected.filter(|(_, it)| it.time < Some(sent_at));
-                return Some(silent.map(|(peer, _)| BankId(peer.principal.id)).collect());
+                return Some(
+                    connected
+                        .map(|(peer, _)| BankId(peer.principal.id))
+                        .collect(),
+                );
             }
             _ => return None,
         };
@@ -173,28 +165,6 @@ mod tests {
         let activity = Arc::new(Activity::default());
         activity.record_response();
         (probe.add_connection(peer, activity.clone()), activity)
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn contact_needs_over_a_tenth_of_the_banks() {
-        let (probe, mut connections) = (BankProbe::default(), Vec::new());
-        for id in 0..20 {
-            tokio::time::advance(BANK_PING_INTERVAL).await;
-            connections.push(connect_bank(&probe, id));
-        }
-        for (responder_count, expected_count) in [(0, 20), (2, 20), (3, 0)] {
-            let mut contact = None;
-            for _ in 0..6 {
-                tokio::time::advance(BANK_PING_INTERVAL).await;
-                (0..responder_count).for_each(|id| drop(connect_bank(&probe, 20 + id)));
-                contact = probe.poll_contact(|_| true);
-            }
-            let count = contact.unwrap().unresponsive_banks.len();
-            assert_eq!(count, expected_count);
-            connections
-                .drain(..)
-                .for_each(|(mut entry, _)| entry.is_timed_out = true);
-        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -52,9 +52,9 @@ pub struct NodeHealth {
 /// What one coordinator hears from the enrolled banks.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BankContact {
-    /// The time since their latest byte, apart from the few that may have another route.
+    /// The time since the latest byte from any of them.
     pub silence_ms: u64,
-    /// If no others have answered a ping: those that have not closed their connections.
+    /// If none has answered a ping: those that have not closed their connections.
     pub unresponsive_banks: Vec<BankId>,
 }
 
