@@ -342,6 +342,7 @@ impl LeaderConnection {
                 ingest,
                 is_overloaded,
                 round_trip_ms: self.round_trip.lock().get_minimum_ms(),
+                is_record_failing: self.node.monitor.is_record_failing(),
                 alarms: self.node.monitor.list_alarms(),
                 // The version 0 makes the leader send the exclusions and the keys again.
                 exclusions_version: (self.exclusions.read().as_ref())

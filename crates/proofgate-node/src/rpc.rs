@@ -82,6 +82,8 @@ pub struct Heartbeat {
     pub is_overloaded: bool,
     /// The sender's minimum recent round trip to the leader.
     pub round_trip_ms: u32,
+    /// Whether the sender's signer cannot write a record, and so signs nothing.
+    pub is_record_failing: bool,
     /// The sender's alarms.
     pub alarms: Vec<Alarm>,
     /// The version of the exclusions that the sender holds.

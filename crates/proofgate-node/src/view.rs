@@ -75,6 +75,8 @@ pub struct IngestView {
     pub raft_id: Option<u64>,
     /// Whether that disk does not acknowledge the leader's entries in time.
     pub is_log_stuck: bool,
+    /// Whether its signer cannot write a record, and so signs nothing.
+    pub is_record_failing: bool,
     /// Whether folds or verifiers keep failing to read its bodies.
     pub is_unreadable: bool,
 }
@@ -107,6 +109,11 @@ impl View {
         self.find_live_ingest(coordinator).is_some_and(|ingest| {
             !ingest.is_log_stuck && ingest.raft_id.is_some_and(|id| self.voters.contains(&id))
         })
+    }
+
+    /// Returns whether `coordinator` is up, and can write its signer's records.
+    pub(crate) fn can_sign(&self, coordinator: Principal) -> bool {
+        (self.find_live_ingest(coordinator)).is_some_and(|ingest| !ingest.is_record_failing)
     }
 
     /// Returns whether enough members are up to sign. After an eviction, Raft has a quorum with fewer.

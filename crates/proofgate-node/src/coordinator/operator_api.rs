@@ -318,7 +318,7 @@ impl OperatorApi {
         let count_voters_without = |leaver| {
             let members = view.coordinators.iter().map(|member| member.principal);
             members
-                .filter(|&node| node != leaver && view.is_voting(node))
+                .filter(|&node| node != leaver && view.is_voting(node) && view.can_sign(node))
                 .count()
         };
         let majority = proofgate_core::Committee::compute_majority(view.coordinators.len());

@@ -6,11 +6,12 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 use proofgate_core::{Digest, encoding, signer::OrderRecord};
 
 use crate::{
+    failpoint,
     files::{sync_parent, write_durably},
     raft::verify_checksum,
 };
@@ -27,7 +28,11 @@ pub(super) struct OrderFile {
 impl OrderFile {
     /// Reads the file. A key that has never had a signer has confirmed no order, and gets an empty record. A damaged
     /// file counts as none: the log fills it again, and until then an eviction does not rely on this coordinator.
-    pub fn open(identity_directory: &Path, is_new_key: bool) -> anyhow::Result<Self> {
+    pub fn open(
+        identity_directory: &Path,
+        cluster_id: Digest,
+        is_new_key: bool,
+    ) -> anyhow::Result<Self> {
         let path = identity_directory.join(ORDER_FILE_NAME);
         let load = || {
             if is_new_key && !path.try_exists()? {
@@ -43,7 +48,14 @@ impl OrderFile {
                 tracing::warn!(path = %path.display(), "the file is damaged, and is written again from the log");
                 return Ok(None);
             };
-            Ok(Some(encoding::decode_versioned(FORMAT_VERSION, payload)?))
+            let record: Arc<OrderRecord> = encoding::decode_versioned(FORMAT_VERSION, payload)?;
+            let first_order = record.get_orders().first();
+            let found_id = first_order.map_or(cluster_id, |order| order.statement.cluster_id);
+            ensure!(
+                found_id == cluster_id,
+                "it belongs to cluster {found_id}; expected {cluster_id}. A new cluster needs new identity directories"
+            );
+            Ok(Some(record))
         };
         let stored = load().with_context(|| format!("cannot open {}", path.display()))?;
         Ok(Self {
@@ -63,6 +75,7 @@ impl OrderFile {
     /// Replaces the file by `record`. The caller runs one write at a time.
     pub fn store_record(&self, record: Arc<OrderRecord>) -> io::Result<()> {
         if !self.is_stored(&record) {
+            failpoint::check_disk_space("order_record_write")?;
             write_record(&self.path, &record)?;
             *self.stored.lock() = Some(record);
         }

@@ -40,8 +40,9 @@ pub(super) async fn describe_retained(
     has_blob: impl Fn(BlobRef) -> bool + Send + 'static,
 ) -> Retained {
     let identity_directory = node.config.identity_directory.clone();
+    let cluster_id = node.consortium.cluster_id;
     let read_record = move || {
-        OrderFile::open(&identity_directory, false)
+        OrderFile::open(&identity_directory, cluster_id, false)
             .ok()?
             .get_stored()
     };

@@ -116,7 +116,7 @@ impl StoredSigner {
             write_durably(&path, &[&Record::default().encode()])
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
-        let order_file = OrderFile::open(directory, !has_record)?;
+        let order_file = OrderFile::open(directory, node.consortium.cluster_id, !has_record)?;
         if !has_record {
             write_key(&key_path, RECORDED_KEY_PREFIX, &wrapping_key)?;
         }
@@ -331,7 +331,7 @@ impl LocalSigner {
 
     fn report_write_error(&self, file_name: &str, error: io::Error) -> Status {
         let message = format!("cannot write {file_name}: {error}");
-        self.node.monitor.raise_alarm("disk_error", message.clone());
+        self.node.monitor.report_record_error(message.clone());
         to_retry(message)
     }
 

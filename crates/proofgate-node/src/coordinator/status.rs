@@ -62,6 +62,7 @@ impl ClusterSource for StatusReporter {
             lacks_majority: has_leader && !view.has_majority(),
             is_ready: has_leader
                 && view.has_majority()
+                && view.can_sign(self.node.principal)
                 && view.voters.contains(&self.replica.get_raft_id())
                 && (view.find_live_ingest(self.node.principal)).is_some_and(|it| !it.is_log_stuck),
             voters: voters.into_values().collect(),

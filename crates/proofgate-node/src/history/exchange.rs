@@ -98,6 +98,7 @@ impl History {
                 self.leader_connection.sleep_while_quiet().await;
             }
             sleep(EXCHANGE_INTERVAL).await;
+            crate::failpoint::wait_while_armed("exchange_history").await;
             let latest_round = self.replica.applied.read().get_next_round_number() - 1;
             let first_round = self.store.lock().get_first_round(latest_round);
             if cursor < first_round {

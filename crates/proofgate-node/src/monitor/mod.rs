@@ -49,6 +49,8 @@ pub(crate) struct Monitor {
     identity: Identity,
     alarms: Mutex<BTreeMap<&'static str, (Instant, String)>>,
     is_connected: AtomicBool,
+    /// When a write of one of the signer's records last failed.
+    record_failed_at: Mutex<Option<Instant>>,
     pub metrics: Metrics,
     pub started_at: Instant,
     /// Set on coordinators.
@@ -78,6 +80,7 @@ impl Monitor {
         Self {
             identity: identity.clone(),
             alarms: Mutex::default(),
+            record_failed_at: Mutex::default(),
             is_connected: AtomicBool::new(false),
             metrics: Metrics::new(),
             started_at: Instant::now(),
@@ -111,6 +114,17 @@ impl Monitor {
                 age_s: raised_at.elapsed().as_secs() as u32,
             })
             .collect()
+    }
+
+    /// Raises the alarm for a failed write of one of the signer's records.
+    pub fn report_record_error(&self, message: String) {
+        *self.record_failed_at.lock() = Some(Instant::now());
+        self.raise_alarm("disk_error", message);
+    }
+
+    /// Returns whether such a write has failed in the last 5 s. One that is still needed is repeated more often.
+    pub fn is_record_failing(&self) -> bool {
+        (self.record_failed_at.lock()).is_some_and(|instant| instant.elapsed().as_secs() < 5)
     }
 
     /// Records whether a leader with a majority answered the latest heartbeat.

@@ -222,44 +222,6 @@ async fn read_of_a_majority_follows_a_change_of_the_committee() {
     run_with_timeout("the read", read).await.unwrap();
 }
 
-/// Each leaver stops as soon as its replacement votes. The exchange in the background copies only 32 rounds per second.
-#[tokio::test]
-async fn history_survives_quick_replacements() {
-    const ROUND_COUNT: u64 = 150;
-    let mut setup = Setup::new(3, 0);
-    setup.settings.duration = std::time::Duration::from_millis(100);
-    let cluster = Cluster::start(setup).await;
-    let round_limit = Some(ROUND_COUNT);
-    cluster.operate(Operation::Resume { round_limit }).await;
-    cluster.release_clock();
-    let mut members = cluster.list_coordinators();
-    let has_record = |node, round| {
-        cluster
-            .get_data_path(node)
-            .join(format!("history/{round}"))
-            .exists()
-    };
-    let last_round = (cluster.get_session(1)).await_certificate(ROUND_COUNT, None, None);
-    run_with_timeout("the last round", last_round)
-        .await
-        .unwrap();
-    for _ in 0..members.len() {
-        let (old, (newcomer, new)) = (members.remove(0), cluster.add_coordinator());
-        cluster.start_nodes(&[newcomer]);
-        let operation = Operation::ReplaceCoordinator {
-            old: CoordinatorId(old.id),
-            new,
-        };
-        let replace = async || cluster.operator.operate(operation.clone()).await.is_ok();
-        wait_until("the replacement", replace).await;
-        members.push(newcomer);
-        crate::eviction::wait_for_voters(&cluster, &members).await;
-        cluster.kill_nodes(&[old]);
-    }
-    let is_complete = async || (1..=ROUND_COUNT).all(|round| has_record(members[2], round));
-    wait_until("the whole history", is_complete).await;
-}
-
 /// Only the leader and the leaver can attest. A lost disk after that change would leave one copy of the last round.
 #[tokio::test]
 async fn committee_changes_only_once_a_majority_of_its_successor_has_attested() {

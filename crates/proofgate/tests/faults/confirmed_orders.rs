@@ -2,6 +2,7 @@
 
 use proofgate_client::EvictionOptions;
 use proofgate_core::{BankId, CoordinatorId, Principal, state::Operation};
+use proofgate_proto::status::ClusterStatus;
 
 use crate::{
     eviction::evict,
@@ -99,4 +100,31 @@ async fn superseded_eviction_fails_and_can_be_repeated() {
             .iter()
             .all(|&node| roster.is_revoked(node))
     );
+}
+
+#[tokio::test]
+async fn coordinator_that_cannot_write_its_order_record_counts_as_no_signer() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let members = cluster.list_leader_first().await;
+    for &member in &members {
+        cluster.wait_until_caught_up(member).await;
+    }
+    cluster.arm_failpoint(members[1], "order_record_write", "fail");
+    cluster.operate(Operation::Revoke(REVOKED.into())).await;
+    (cluster.wait_for_status(members[1], "the failure", |status| !status.is_ready)).await;
+    for &member in &members {
+        let has_alarm =
+            |status: &ClusterStatus| status.alarms.iter().any(|it| it.kind == "disk_error");
+        cluster
+            .wait_for_status(member, "the alarm", has_alarm)
+            .await;
+    }
+    let revocation = cluster.operator.operate(Operation::Revoke(members[2]));
+    let error = revocation.await.unwrap_err().to_string();
+    assert!(
+        error.contains("2 voting coordinators would be up"),
+        "{error}"
+    );
+    cluster.disarm_failpoint(members[1], "order_record_write");
+    (cluster.wait_for_status(members[1], "the recovery", |status| status.is_ready)).await;
 }

@@ -32,6 +32,27 @@ async fn wait_for_exit(cluster: &Cluster, node: Principal, expected_error: &str)
 }
 
 #[tokio::test]
+async fn coordinator_refuses_the_order_record_of_another_cluster() {
+    let get_path = |cluster: &Cluster| {
+        let directory = (cluster.nodes.get_directory()).get_node(cluster.list_coordinators()[0]);
+        directory.get_identity_path().join("order-record")
+    };
+    let bytes = {
+        let other = Cluster::start(Setup::new(3, 0)).await;
+        // The first coordinator must confirm the order.
+        other.kill_nodes(&other.list_coordinators()[2..]);
+        other.operate(Operation::Pause).await;
+        fs::read(get_path(&other)).unwrap()
+    };
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let target = cluster.list_coordinators()[0];
+    cluster.kill_nodes(&[target]);
+    fs::write(get_path(&cluster), bytes).unwrap();
+    cluster.start_nodes(&[target]);
+    wait_for_exit(&cluster, target, "it belongs to cluster").await;
+}
+
+#[tokio::test]
 async fn newcomer_that_dies_after_its_report_takes_no_seat_until_it_returns() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
     let round = cluster.open_round().await;

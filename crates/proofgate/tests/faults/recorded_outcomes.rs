@@ -8,8 +8,8 @@ use proofgate_transport::Router;
 
 use crate::{
     evicted_servers::start_server,
-    eviction::{evict, expect_eviction_abort, replace_evicted},
-    support::{CHEATER, Cluster, Setup, wait_until},
+    eviction::{evict, expect_eviction_abort, replace_evicted, wait_for_voters},
+    support::{ANY_NODE, CHEATER, Cluster, Setup, wait_until},
 };
 
 /// Waits until `coordinator` has the `expected` outcome of each bank in `round`, and counts the refusals among them.
@@ -88,6 +88,48 @@ async fn late_header_stays_in_the_history_when_every_disk_is_lost_in_turn() {
         cluster.wait_until_caught_up(member).await;
         wait_for_outcomes(&cluster, member, 1, &[(8, "late")]).await;
     }
+}
+
+define_tests! {
+    history_survives_quick_replacements: replace_every_copy(true);
+    history_survives_quickly_replaced_disks: replace_every_copy(false);
+}
+
+/// No log entry has the refusal, and neither a query nor the exchange in the background copies it meanwhile.
+async fn replace_every_copy(replaces_members: bool) {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let round = cluster.open_round().await;
+    round.expect_receipts(&round.prove_honest()).await;
+    round.finish().await;
+    (round.expect_refusal(&round.prove_update(8, 0), "late")).await;
+    let mut members = cluster.list_coordinators();
+    for &member in &members {
+        wait_for_outcomes(&cluster, member, 1, &[(8, "late")]).await;
+    }
+    cluster.arm_failpoint(ANY_NODE, "exchange_history", "fail");
+    for _ in 0..members.len() {
+        let leaver = members.remove(0);
+        if replaces_members {
+            let ((newcomer, new), old) = (cluster.add_coordinator(), CoordinatorId(leaver.id));
+            cluster.start_nodes(&[newcomer]);
+            (cluster.operate(Operation::ReplaceCoordinator { old, new })).await;
+            members.push(newcomer);
+            wait_for_voters(&cluster, &members).await;
+            let has_exited =
+                async || (cluster.nodes.list_exits().iter()).any(|it| it.node == leaver);
+            wait_until("the leaver's exit", has_exited).await;
+            cluster.kill_nodes(&[leaver]);
+        } else {
+            cluster.kill_nodes(&[leaver]);
+            cluster.nodes.wipe_node(leaver).unwrap();
+            cluster.start_nodes(&[leaver]);
+            members.push(leaver);
+            (cluster.wait_for_status(leaver, "its vote", |status| status.is_ready)).await;
+        }
+    }
+    let session = cluster.operator.get_session();
+    session.follow_committee().await.unwrap();
+    wait_for_outcomes(&cluster, members[2], 1, &[(8, "late")]).await;
 }
 
 /// The evicted coordinator is the one that a new operator's process calls first. It answers at once, and accuses all others.

@@ -100,6 +100,7 @@ impl Leader {
                         is_drained,
                         raft_id,
                         is_log_stuck,
+                        is_record_failing: heartbeat.is_record_failing,
                         is_unreadable,
                         is_slow: load.is_disk_slow
                             || is_log_stuck
