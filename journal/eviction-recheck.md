@@ -73,3 +73,4 @@ Each was reproduced in the simulation, and none on real processes. Nobody has re
   at most 10 s. In three, the next round of 1.5 s had too few banks. One timed out after 90 s, with the evicted coordinator stopped and the others running rounds. Its log does not show whether every bank had
   skipped the awaited round, or a call had no answer.
 - **100 evictions under load, on an otherwise idle machine: passed** at `14a659d`. The last answer came within 2.5 s. All 100 aborted the running round.
+- **Simulation with attestations,** at `bac16da`: seeds 0 to 26,999 pass, with no excused loss. 4,940 of them change the committee.

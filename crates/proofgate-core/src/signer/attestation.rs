@@ -9,7 +9,7 @@ use super::{Denial, Unsynced, signer_state::Signer};
 use crate::{Committee, Digest, Signed, Statement, state::ClusterState};
 
 /// A member of the next committee states that it has durably stored every round before that committee's first, with
-/// the retained models, and the operators' chain.
+/// the latest model, and the operators' chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attestation {
     /// The digest of the next committee.
@@ -33,7 +33,7 @@ impl Attestation {
 }
 
 impl Signer {
-    /// Signs `expected` if it is the attestation for `state`. The caller has stored the blobs of that state.
+    /// Signs `expected` if it is the attestation for `state`. The caller has stored the model of that state.
     pub fn sign_attestation(
         &mut self,
         state: &ClusterState,

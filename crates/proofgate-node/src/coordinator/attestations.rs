@@ -42,7 +42,14 @@ impl Attestor {
         let expected = Attestation::from_state(&self.applied.read());
         let expected = expected.ok_or_else(|| to_retry("no committee is proposed"))?;
         failpoint::wait_while_armed("attest_successor").await;
-        self.blobs.restore_blobs().await?;
+        // No round opens meanwhile, and every order repeats this, so it reads no file and awaits no earlier model.
+        let model = self.applied.read().model;
+        for blob in Vec::from_iter(model.iter().flat_map(|(state, _)| state.list_blobs())) {
+            if !self.blobs.has_blob(blob) {
+                let bytes = self.blobs.get_blob(blob).await?;
+                self.blobs.write_blob(blob, bytes).await?;
+            }
+        }
         (self.signer)
             .commit_step(|signer, state| signer.sign_attestation(state, expected))
             .await

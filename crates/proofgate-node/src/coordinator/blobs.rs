@@ -289,6 +289,7 @@ impl BlobStore {
     /// Copies the blobs that this coordinator lacks. Those that the next round builds on are read
     /// and checked; the others only have to exist.
     pub async fn restore_blobs(&self) -> Result<(), Status> {
+        crate::failpoint::wait_while_armed("restore_blobs").await;
         let (essential, retained) = {
             let state = self.applied.read();
             let round = state.round.as_ref();

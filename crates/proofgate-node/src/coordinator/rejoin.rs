@@ -11,6 +11,7 @@ use proofgate_core::{
     state::{ClusterState, Command, Readiness},
     timeouts::{CALL_TIMEOUT, PROBE_TIMEOUT},
 };
+use proofgate_proto::get_endpoint;
 use proofgate_transport::{Code, Peer, Status};
 use tokio::time::{sleep, timeout};
 
@@ -67,7 +68,15 @@ impl Rejoiner {
         let lacks_vote = |received: &Arc<ReceivedView>| {
             received.is_fresh() && !received.view.voters.contains(&self.replica.get_raft_id())
         };
-        let list_peers = || self.applied.list_peers(self.node.principal);
+        let configured = self.node.consortium.to_chain()?;
+        // An empty log names only the founders.
+        let list_peers = || {
+            let state = self.applied.read();
+            let (logged, configured) = (state.committees.get_latest(), configured.get_latest());
+            let committee = std::cmp::max_by_key(configured, logged, |it| it.version);
+            let endpoints = committee.members.iter().map(get_endpoint);
+            Vec::from_iter(endpoints.filter(|peer| peer.principal != self.node.principal))
+        };
         let connection = &self.leader_connection;
         let removal = format!(
             "coordinator {} was revoked or replaced",

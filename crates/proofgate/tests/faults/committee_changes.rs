@@ -252,3 +252,41 @@ async fn committee_changes_only_once_a_majority_of_its_successor_has_attested() 
     crate::eviction::wait_for_voters(&cluster, &members).await;
     cluster.run_round().await;
 }
+
+/// The failpoint stands for a silent member that is asked for each lost blob of an earlier round.
+#[tokio::test]
+async fn attestation_awaits_the_latest_model_and_no_other_blob() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let [leader, stayer, leaver] = cluster.list_leader_first().await[..] else {
+        unreachable!("the cluster has three coordinators");
+    };
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let ((newcomer, new), old) = (cluster.add_coordinator(), CoordinatorId(leaver.id));
+    cluster.start_nodes(&[newcomer]);
+    (cluster.operate(Operation::ReplaceCoordinator { old, new })).await;
+    let report = cluster.wait_for_status(leader, "the report", |status| {
+        status.newcomer.is_some_and(|it| it.has_caught_up)
+    });
+    report.await;
+    for node in [leader, newcomer] {
+        cluster.arm_failpoint(node, "restore_blobs", "fail");
+    }
+    cluster.arm_failpoint(stayer, "attest_successor", "fail");
+    round.finish().await;
+    let session = cluster.operator.get_session();
+    wait_until("the change", async || {
+        session.follow_committee().await.unwrap();
+        session.get_committees().get_latest().version == 1
+    })
+    .await;
+    let ended = session.await_certificate(1, None, None).await.unwrap();
+    let hash = ended.certificate.statement.state.model.hash.to_string();
+    let mut files = std::fs::read_dir(cluster.get_data_path(newcomer).join("blobs")).unwrap();
+    assert!(files.any(|file| {
+        file.unwrap()
+            .file_name()
+            .to_string_lossy()
+            .starts_with(&hash)
+    }));
+}

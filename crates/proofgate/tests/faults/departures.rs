@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs, path::Path, process::Command};
 
-use proofgate_core::{CoordinatorId, Principal, Role, state::Operation};
+use proofgate_core::{Consortium, CoordinatorId, Principal, Role, state::Operation};
 use proofgate_proto::status::ClusterStatus;
 
 use crate::{
@@ -154,4 +154,34 @@ async fn start_on_foreign_file(name: &str) {
     cluster.start_nodes(&[target]);
     wait_for_exit(&cluster, target, "it belongs to cluster").await;
     assert_eq!(list_files(), expected);
+}
+
+#[tokio::test]
+async fn replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let mut members = cluster.list_coordinators();
+    let wiped = members[1];
+    for _ in 0..2 {
+        let leaver = members.remove(0);
+        members.push(order_replacement(&cluster, leaver).await);
+        wait_for_voters(&cluster, &members).await;
+        wait_for_exit(&cluster, leaver, "revoked or replaced").await;
+    }
+    let session = cluster.operator.get_session();
+    session.follow_committee().await.unwrap();
+    let path = cluster.nodes.get_directory().get_consortium_path();
+    let mut consortium: Consortium = toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
+    consortium.committee_changes = session.get_committees().get_changes_after(0).to_vec();
+    fs::write(path, toml::to_string(&consortium).unwrap()).unwrap();
+    cluster.nodes.wipe_node(wiped).unwrap();
+    fs::write(
+        cluster.nodes.get_directory().get_node(wiped).get_log_path(),
+        "",
+    )
+    .unwrap();
+    cluster.disarm_failpoint(ANY_NODE, "ignore_denials");
+    cluster.start_nodes(&[wiped]);
+    let has_exited = async || cluster.nodes.list_exits().len() == 3;
+    wait_until("the second exit", has_exited).await;
+    wait_for_exit(&cluster, wiped, "revoked or replaced").await;
 }
