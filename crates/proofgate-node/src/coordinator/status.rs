@@ -63,6 +63,7 @@ impl ClusterSource for StatusReporter {
             is_ready: has_leader
                 && view.has_majority()
                 && view.can_sign(self.node.principal)
+                && !self.history.has_gap(state.certificates.len() as u64)
                 && view.voters.contains(&self.replica.get_raft_id())
                 && (view.find_live_ingest(self.node.principal)).is_some_and(|it| !it.is_log_stuck),
             voters: voters.into_values().collect(),

@@ -111,10 +111,43 @@ impl History {
         }
     }
 
-    /// Copies the records of all kept rounds, once per process. Returns whether two members have answered for each, as
-    /// a copy requires.
+    /// Returns whether this coordinator lacks a round before `ended_round` that it has not asked the others for. It may
+    /// still be summarizing the last two itself.
+    pub fn has_gap(&self, ended_round: u64) -> bool {
+        let store = self.store.lock();
+        let first_round =
+            (store.get_first_round(ended_round + 1)).max(self.requested_round.load(Relaxed) + 1);
+        (first_round..ended_round.saturating_sub(1))
+            .any(|round| store.get(round).is_none_or(|it| it.ledger.is_none()))
+    }
+
+    /// Copies the rounds that this coordinator has missed, since another may lose its disk as soon as it is ready.
+    pub(super) async fn fill_gaps(&self) -> Infallible {
+        let (applied, mut is_complete) = (&self.replica.applied, true);
+        loop {
+            let ended_round = applied.read().certificates.len() as u64;
+            if !is_complete || self.has_gap(ended_round) {
+                *self.is_restored.lock().await = false;
+                is_complete = self.restore_records().await;
+            }
+            (self.requested_round).store(ended_round.saturating_sub(2), Relaxed);
+            match is_complete {
+                true => {
+                    _ = applied
+                        .wait_for_round_numbers(|it| it.certified > ended_round)
+                        .await
+                }
+                false => sleep(EXCHANGE_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Copies the records of all kept rounds, unless it has since the last gap. Returns whether two members have
+    /// answered for each, as a copy requires.
     pub async fn restore_records(&self) -> bool {
-        if self.is_restored.load(Relaxed) {
+        crate::failpoint::wait_while_armed("restore_history").await;
+        let mut is_restored = self.is_restored.lock().await;
+        if *is_restored {
             return true;
         }
         while !self.is_loaded.load(Relaxed) {
@@ -127,6 +160,9 @@ impl History {
         // A member that is down costs one short timeout.
         let (_, mut sources) = self.copy_records_from(None, &[], EXCHANGE_TIMEOUT).await;
         for group in batches.chunks(RESTORE_BATCH_COUNT) {
+            if sources.len() < 2 {
+                break;
+            }
             let mut copies = Vec::new();
             for rounds in group {
                 copies.push(self.copy_records_from(Some(&sources), rounds, RESTORE_TIMEOUT));
@@ -135,9 +171,8 @@ impl History {
                 sources.retain(|id| senders.contains(id));
             }
         }
-        let is_restored = rounds.is_empty() || sources.len() >= 2;
-        self.is_restored.store(is_restored, Relaxed);
-        is_restored
+        *is_restored = rounds.is_empty() || sources.len() >= 2;
+        *is_restored
     }
 
     /// Asks every other member for `rounds`. Returns whether a record has changed.

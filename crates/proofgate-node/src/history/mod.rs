@@ -14,7 +14,7 @@ use std::{
     convert::Infallible,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
     time::SystemTime,
 };
@@ -40,8 +40,10 @@ pub(crate) struct History {
     store: Mutex<RecordStore>,
     /// Whether `store` has the records on the disk.
     is_loaded: AtomicBool,
-    /// Whether `restore_records` has succeeded.
-    is_restored: AtomicBool,
+    /// Whether `restore_records` has succeeded. It is locked while that runs.
+    is_restored: tokio::sync::Mutex<bool>,
+    /// Every missing round up to this one has been requested from the other members.
+    requested_round: AtomicU64,
     /// When each other coordinator last answered this one.
     answered_at: Mutex<BTreeMap<Principal, Instant>>,
 }
@@ -58,7 +60,8 @@ impl History {
             leader_connection,
             store: Mutex::default(),
             is_loaded: AtomicBool::new(false),
-            is_restored: AtomicBool::new(false),
+            is_restored: false.into(),
+            requested_round: AtomicU64::new(0),
             answered_at: Mutex::default(),
         })
     }
@@ -71,6 +74,7 @@ impl History {
             never = self.observe_rounds() => never,
             never = self.observe_delays() => never,
             never = self.exchange_records() => never,
+            never = self.fill_gaps() => never,
             never = self.save_records() => never,
         }
     }

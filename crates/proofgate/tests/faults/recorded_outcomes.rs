@@ -9,7 +9,7 @@ use proofgate_transport::Router;
 use crate::{
     evicted_servers::start_server,
     eviction::{evict, expect_eviction_abort, replace_evicted, wait_for_voters},
-    support::{ANY_NODE, CHEATER, Cluster, Setup, wait_until},
+    support::{ANY_NODE, CHEATER, Cluster, Setup, assert_stalls, wait_until},
 };
 
 /// Waits until `coordinator` has the `expected` outcome of each bank in `round`, and counts the refusals among them.
@@ -130,6 +130,39 @@ async fn replace_every_copy(replaces_members: bool) {
     let session = cluster.operator.get_session();
     session.follow_committee().await.unwrap();
     wait_for_outcomes(&cluster, members[2], 1, &[(8, "late")]).await;
+}
+
+#[tokio::test]
+async fn returning_member_is_ready_only_with_the_rounds_that_it_lacks() {
+    let mut setup = Setup::new(3, 0);
+    setup.settings.retained_rounds = 1;
+    let cluster = Cluster::start(setup).await;
+    for _ in 0..3 {
+        cluster.run_round().await;
+    }
+    let member = cluster.list_leader_first().await[1];
+    // Only this majority can confirm the order, so the member replays every round before it loads its history.
+    let other = cluster.list_leader_first().await[2];
+    cluster.kill_nodes(&[other]);
+    cluster.operate(Operation::Pause).await;
+    cluster.start_nodes(&[other]);
+    cluster.wait_until_caught_up(other).await;
+    wait_for_outcomes(&cluster, other, 1, &[(CHEATER, "invalid_proof")]).await;
+    cluster.kill_nodes(&[member]);
+    let directory = cluster.get_data_path(member).join("history");
+    std::fs::remove_dir_all(&directory).unwrap();
+    cluster.arm_failpoint(member, "exchange_history", "fail");
+    cluster.arm_failpoint(member, "restore_history", "fail");
+    cluster.start_nodes(&[member]);
+    cluster.wait_for_failpoint(member, "restore_history").await;
+    let wait_until_ready = || cluster.wait_for_status(member, "readiness", |it| it.is_ready);
+    assert_stalls("readiness", wait_until_ready()).await;
+    cluster.disarm_failpoint(member, "restore_history");
+    wait_until_ready().await;
+    wait_until("the record of round 1", async || {
+        directory.join("1").exists()
+    })
+    .await;
 }
 
 /// The evicted coordinator is the one that a new operator's process calls first. It answers at once, and accuses all others.
