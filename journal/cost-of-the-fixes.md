@@ -17,3 +17,19 @@ The comparison has all fixes together; the attribution below is from the design,
 - Folds are more frequent, so a round with few banks and a large model writes two thirds more.
 - A dead upload adds 15.4 s to the turnaround.
 - The round on 20 machines was not measured again.
+
+## Acceptance with the fold, and resumed uploads
+
+A second comparison by the same method covers [the acceptance that is logged with its fold](bugs/receipt-before-fold.md) and the uploads that resume byte for byte. No run had a violation.
+
+| Workload | Commit | Receipt p50, ms | Receipt p99, ms | Turnaround, ms | Service CPU, s | Largest process, MB | Written, MB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `standard_burst` | `b1988ac` | 25, 30, 28 | 42, 48, 44 | 92, 128, 99 | 98, 115, 107 | 155, 151, 154 | 538, 539, 540 |
+| | `766842b` | 149, 156, 148 | 255, 409, 259 | 143, 166, 113 | 113, 119, 110 | 182, 183, 185 | 478, 477, 480 |
+| `large_burst` | `b1988ac` | 322, 351, 324 | 690, 756, 600 | 828, 782, 728 | 43, 44, 45 | 314, 339, 323 | 4,082, 4,079, 4,081 |
+| | `5ed5ff0` | 691, 685, 623 | 936, 1,243, 1,138 | 734, 862, 593 | 55, 57, 50 | 344, 337, 325 | 4,322, 4,322, 4,322 |
+| `abandoned_uploads` | `b1988ac` | 113, 123, 117 | 291, 293, 306 | 1,279, 1,330, 1,287 | 23, 25, 25 | 199, 202, 198 | 1,252, 1,251, 1,251 |
+| | `5ed5ff0` | 303, 302, 296 | 495, 617, 538 | 16,742, 16,715, 16,771 | 37, 39, 37 | 266, 271, 261 | 2,100, 2,083, 2,101 |
+
+The receipts are within 10% of those of `ef48775`, by the median run. The median turnaround of `standard_burst` is 44 ms above that of `b1988ac`, with ranges that overlap. In its second run of `766842b`, the virtual cores waited 77 s for
+their host, against at most 10 s in all others.

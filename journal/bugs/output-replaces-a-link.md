@@ -6,6 +6,8 @@
 
 **Cause:** The check for a regular file followed the link, and the rename did not.
 
-**Fix:** The link's target is replaced, with its mode and, where permitted, its owner. A dangling link is refused.
+**Fix:** The link's target is replaced, with its mode and, where permitted, its owner.
+
+**Failed attempt:** `canonicalize` refused a link whose target does not exist yet, and the descriptor of an unlinked file. A second model tester found that 0.3 wrote both.
 
 **Test:** `repeated_submit::an_output_file_keeps_its_symbolic_links_and_its_mode` in the tests of operations.

@@ -10,15 +10,20 @@ use std::{
 /// Replaces the file at `path` atomically, so that a reader or a crash never sees a partial file.
 /// It follows symbolic links, and keeps the mode of an existing file.
 pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
-    let previous = fs::metadata(path).ok();
+    // This fails for a cycle of links.
+    let previous = path.try_exists()?.then(|| fs::metadata(path)).transpose()?;
     // A rename would replace a device or a pipe with a regular file.
     if previous.as_ref().is_some_and(|it| !it.is_file()) {
         return Err(io::Error::other("it is not a regular file"));
     }
-    let path = match path.is_symlink() {
-        true => fs::canonicalize(path)?,
-        false => std::path::absolute(path)?,
-    };
+    // A descriptor of an unlinked file has no name to replace.
+    if previous.as_ref().is_some_and(|it| it.nlink() == 0) && path.is_symlink() {
+        return fs::write(path, contents);
+    }
+    let mut path = std::path::absolute(path)?;
+    while path.is_symlink() {
+        path = path.with_file_name(path.read_link()?);
+    }
     let directory = path.parent().expect("the root is not a regular file");
     fs::create_dir_all(directory)?;
     let mut file = tempfile::Builder::new()

@@ -164,5 +164,13 @@ async fn an_output_file_keeps_its_symbolic_links_and_its_mode() {
     shell.run_script("ln -s /proc/self/fd/1 stdout; ln -s missing dangling");
     shell.run_script("proofgate model get --output stdout >copy; cmp copy model.safetensors");
     shell.expect_error("proofgate model get --output stdout", "not a regular file");
-    shell.expect_error("proofgate model get --output dangling", "No such file");
+    shell.run_script("proofgate model get --output dangling; cmp missing model.safetensors");
+    shell.run_script(
+        "exec 3>unlinked; rm unlinked
+        proofgate model get --output /dev/fd/3; cmp /dev/fd/3 model.safetensors",
+    );
+    shell.expect_error(
+        "ln -s cycle cycle; proofgate model get --output cycle",
+        "symbolic links",
+    );
 }
