@@ -8,7 +8,8 @@ use std::{
 };
 
 /// Replaces the file at `path` atomically, so that a reader or a crash never sees a partial file.
-/// It follows symbolic links, and keeps the mode of an existing file.
+/// It follows symbolic links, and keeps the mode of an existing file. A file that this process has open
+/// for writing, such as a temporary one, is written in place, so that its descriptor sees `contents`.
 pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     // This fails for a cycle of links.
     let previous = path.try_exists()?.then(|| fs::metadata(path)).transpose()?;
@@ -16,8 +17,7 @@ pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     if previous.as_ref().is_some_and(|it| !it.is_file()) {
         return Err(io::Error::other("it is not a regular file"));
     }
-    // A descriptor of an unlinked file has no name to replace.
-    if previous.as_ref().is_some_and(|it| it.nlink() == 0) && path.is_symlink() {
+    if previous.as_ref().is_some_and(is_open_for_writing) {
         return fs::write(path, contents);
     }
     let mut path = std::path::absolute(path)?;
@@ -41,4 +41,17 @@ pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     file.as_file().sync_all()?;
     file.persist(&path)?;
     Ok(())
+}
+
+/// Ignores the standard streams, whose later output would overwrite the contents.
+fn is_open_for_writing(file: &fs::Metadata) -> bool {
+    let mut descriptors = fs::read_dir("/dev/fd").into_iter().flatten().flatten();
+    descriptors.any(|entry| {
+        !matches!(entry.file_name().to_str(), Some("0" | "1" | "2"))
+            && entry
+                .metadata()
+                .is_ok_and(|it| !it.permissions().readonly())
+            && fs::metadata(entry.path())
+                .is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
+    })
 }

@@ -166,7 +166,9 @@ async fn an_output_file_keeps_its_symbolic_links_and_its_mode() {
     shell.expect_error("proofgate model get --output stdout", "not a regular file");
     shell.run_script("proofgate model get --output dangling; cmp missing model.safetensors");
     shell.run_script(
-        "exec 3>unlinked; rm unlinked
+        "exec 3>open
+        proofgate model get --output open; cmp /dev/fd/3 model.safetensors
+        echo old >open; rm open
         proofgate model get --output /dev/fd/3; cmp /dev/fd/3 model.safetensors",
     );
     shell.expect_error(
