@@ -15,5 +15,5 @@ The tester's bank got its receipt after 9.1 s, against 4.1 s without the fault.
 
 **Cost.** The path is left only after two samples: about a fifth of the remaining time, and at least 3 s.
 
-**Test.** `bank_paths::upload_leaves_a_path_that_drops_large_packets`. It requires the move within 10 s: without that limit, it passed without the fix. The earlier test began the black hole before the call, and passes without either attempt.
+**Test.** `bank_paths::upload_leaves_a_path_that_drops_large_packets`. It requires the receipt within 10 s: without that limit, it passed without the fix. The earlier test began the black hole before the call, and passes without either attempt.
 It remains as `upload_leaves_a_path_that_drops_its_request`.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use proofgate_core::Role;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_for, wait_until};
 
@@ -55,12 +55,12 @@ async fn leave_path(fault: PathFault) {
                 wait_until("the first block", has_sent_block).await;
                 link.state.lock().black_hole_address = address;
                 // The upload also moves once the connection has timed out, which is too late.
-                let has_moved = async || link.state.lock().sent_bytes > 600_000;
-                timeout(Duration::from_secs(10), wait_until("a move", has_moved))
-                    .await
-                    .expect("the upload stays on a path that drops large packets");
+                sleep(Duration::from_secs(10)).await;
             };
-            tokio::join!(send, start_black_hole).0
+            tokio::select! {
+                result = send => result,
+                () = start_black_hole => panic!("the upload stays on a path that drops large packets"),
+            }
         }
         PathFault::Congestion => {
             link.state.lock().congested_address = address;
