@@ -14,7 +14,10 @@ use proofgate_core::{
 };
 
 use super::{AppliedState, forwarder::commit_as_leader, state_machine::Raft};
-use crate::batcher::{Batcher, PIPELINE_DEPTH};
+use crate::{
+    batcher::{Batcher, PIPELINE_DEPTH},
+    failpoint,
+};
 
 const MAX_ENTRY_PROPOSALS: usize = 64;
 /// Only an entry with a single command is longer.
@@ -31,7 +34,9 @@ pub(super) fn start_entry_queue(
 ) -> EntryQueue {
     let state = applied.clone();
     let defer_acceptances = move |mut command| {
-        if matches!(command, Command::Batch(_) | Command::Round(..)) {
+        if matches!(command, Command::Batch(_) | Command::Round(..))
+            && !failpoint::trigger("defer_acceptances")
+        {
             let state = state.read();
             acceptances.lock().defer_acceptances(&state, &mut command);
         }
