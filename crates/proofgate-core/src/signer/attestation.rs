@@ -74,11 +74,14 @@ impl Signer {
         &mut self,
         state: &ClusterState,
         known_version: Option<u32>,
-    ) -> Result<(), Denial> {
+    ) -> Result<Unsynced<()>, Denial> {
         self.follow_certificates(state)?;
         let latest_version = self.committees.get_latest().version;
+        // An eviction must learn of `known_version` from this record, or it asks the earlier committee.
+        let recorded_version = self.record.signed_state.committee_version;
         let is_current = self.record.signed_state.successor.is_none()
-            && known_version.is_none_or(|version| version >= latest_version);
-        is_current.then_some(()).ok_or(Denial::NotReady)
+            && known_version
+                .is_none_or(|version| [latest_version, recorded_version] == [version; 2]);
+        is_current.then(|| self.issue(())).ok_or(Denial::NotReady)
     }
 }

@@ -297,8 +297,14 @@ impl LocalSigner {
 
     /// Does the same, and fails unless an operator who knows the committee `known_version` may count this coordinator.
     pub async fn confirm_orders(&self, known_version: Option<u32>) -> Result<(), Status> {
-        self.run_step(|signer, state| signer.confirm_orders(state, known_version))?;
-        self.sync_orders().await
+        let confirm =
+            |signer: &mut Signer, state: &ClusterState| signer.confirm_orders(state, known_version);
+        if known_version == Some(0) {
+            // Every eviction knows the founding committee, so it needs only the order record.
+            _ = self.run_step(confirm)?;
+            return self.sync_orders().await;
+        }
+        self.commit_step(confirm).await
     }
 
     /// Records each order as soon as it is applied, also if no operator asks this coordinator to confirm it.

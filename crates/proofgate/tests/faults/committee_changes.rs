@@ -253,10 +253,8 @@ async fn committee_changes_only_once_a_majority_of_its_successor_has_attested() 
     cluster.run_round().await;
 }
 
-/// The failpoint stands for a silent member that is asked for each lost blob of an earlier round.
-#[tokio::test]
-async fn attestation_awaits_the_latest_model_and_no_other_blob() {
-    let cluster = Cluster::start(Setup::new(3, 0)).await;
+/// Ends round 1 with a ready newcomer whose attestation is needed, and returns that. Its `failpoints` are armed.
+async fn propose_committee(cluster: &Cluster, failpoints: &[&str]) -> proofgate_core::Principal {
     let [leader, stayer, leaver] = cluster.list_leader_first().await[..] else {
         unreachable!("the cluster has three coordinators");
     };
@@ -269,24 +267,75 @@ async fn attestation_awaits_the_latest_model_and_no_other_blob() {
         status.newcomer.is_some_and(|it| it.has_caught_up)
     });
     report.await;
-    for node in [leader, newcomer] {
-        cluster.arm_failpoint(node, "restore_blobs", "fail");
+    for name in failpoints {
+        cluster.arm_failpoint(newcomer, name, "fail");
     }
     cluster.arm_failpoint(stayer, "attest_successor", "fail");
     round.finish().await;
+    newcomer
+}
+
+async fn wait_for_change(cluster: &Cluster) {
     let session = cluster.operator.get_session();
     wait_until("the change", async || {
         session.follow_committee().await.unwrap();
         session.get_committees().get_latest().version == 1
     })
     .await;
-    let ended = session.await_certificate(1, None, None).await.unwrap();
-    let hash = ended.certificate.statement.state.model.hash.to_string();
-    let mut files = std::fs::read_dir(cluster.get_data_path(newcomer).join("blobs")).unwrap();
-    assert!(files.any(|file| {
+}
+
+async fn has_model(cluster: &Cluster, node: proofgate_core::Principal, round: u64) -> bool {
+    let ended = cluster
+        .operator
+        .get_session()
+        .await_certificate(round, None, None);
+    let hash = ended
+        .await
+        .unwrap()
+        .certificate
+        .statement
+        .state
+        .model
+        .hash
+        .to_string();
+    let mut files = std::fs::read_dir(cluster.get_data_path(node).join("blobs")).unwrap();
+    files.any(|file| {
         file.unwrap()
             .file_name()
             .to_string_lossy()
             .starts_with(&hash)
-    }));
+    })
+}
+
+/// The failpoint stands for a silent member that is asked for each lost blob of an earlier round.
+#[tokio::test]
+async fn attestation_awaits_the_latest_model_and_no_other_blob() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let newcomer = propose_committee(&cluster, &["restore_blobs"]).await;
+    wait_for_change(&cluster).await;
+    assert!(has_model(&cluster, newcomer, 1).await);
+}
+
+/// Orders a rollback while the newcomer cannot get the model of round 1. Returns whether it has that after the change.
+async fn roll_back_during_change() -> bool {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let newcomer = propose_committee(&cluster, &["restore_blobs", "blob_write"]).await;
+    assert_stalls("the change", wait_for_change(&cluster)).await;
+    cluster.operate(Operation::Pause).await;
+    let rollback = cluster.operator.roll_back(0, None);
+    run_with_timeout("the rollback", rollback).await.unwrap();
+    wait_for_change(&cluster).await;
+    has_model(&cluster, newcomer, 1).await
+}
+
+#[tokio::test]
+async fn rollback_ends_the_wait_for_a_model_that_cannot_be_attested() {
+    roll_back_during_change().await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: an attester lacks a retained model")]
+async fn known_issue_attestation_covers_every_retained_model() {
+    let has_model = roll_back_during_change().await;
+    assert!(has_model, "known issue: an attester lacks a retained model");
 }

@@ -67,7 +67,7 @@ impl Node {
     /// Returns whether the node confirms the orders of `state` to an operator who knows `committee_version`.
     pub fn confirm_orders(&mut self, state: &ClusterState, committee_version: u32) -> bool {
         let confirmed = self.signer.confirm_orders(state, Some(committee_version));
-        confirmed.is_ok() && self.record_orders(state).is_some()
+        confirmed.map(|it| self.sync_output(it)).is_ok()
     }
 
     pub fn sign_attestation(&mut self, state: &ClusterState) -> Option<Signed<Attestation>> {

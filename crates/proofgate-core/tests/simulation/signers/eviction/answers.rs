@@ -37,6 +37,13 @@ pub fn accept_bank(run: &mut Run, cluster: &mut Cluster, bank: u32) -> Submissio
     submission
 }
 
+pub fn install_snapshot(run: &mut Run, index: usize, state: &ClusterState) {
+    let replica = &mut run.replicas[index];
+    (state.check_snapshot(&replica.consortium, &replica.state)).unwrap();
+    replica.state = state.clone();
+    run.world.nodes[index].record_orders(state).unwrap();
+}
+
 pub fn evict_leader(run: &mut Run) -> ClusterState {
     run.run_attempt(0.0, None).expect("eviction_completes");
     run.resume_cluster()

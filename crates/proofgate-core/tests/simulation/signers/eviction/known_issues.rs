@@ -17,3 +17,24 @@ fn known_issue_eviction_forgets_the_last_receipts_of_the_round_that_it_aborts() 
     assert!(!is_aborted, "known issue: the eviction forgets a receipt");
     assert_eq!(answer, receipt);
 }
+
+/// Two members lose both their order records and their disks. The leader sends one of them an old state.
+#[test]
+#[should_panic(expected = "known issue: a stale member counts as a witness")]
+fn known_issue_stale_snapshot_makes_an_empty_member_a_witness() {
+    let (mut run, mut cluster) = start_run();
+    let (stale, revocation) = (cluster.state.clone(), Operation::Revoke(BankId(3).into()));
+    cluster.apply(create_operate_command(&cluster.state, 1_000, revocation));
+    replicate_log(&mut run, &mut cluster, 2, 0);
+    for index in 0..2 {
+        run.world.nodes[index].delete_order_record();
+        run.replicas[index].lose_disk(&mut run.world.nodes[index]);
+    }
+    install_snapshot(&mut run, 0, &stale);
+    let is_dropped = run.run_attempt(0.0, Some(3)).is_some()
+        && run.resume_cluster().roster.banks.contains_key(&BankId(3));
+    assert!(
+        !is_dropped,
+        "known issue: a stale member counts as a witness"
+    );
+}

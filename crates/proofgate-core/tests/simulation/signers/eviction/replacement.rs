@@ -94,3 +94,56 @@ fn committee_that_has_signed_its_successor_confirms_no_order() {
         );
     }
 }
+
+/// Members 0 and 1 sign the successor, and then log an order that fails. Member 2 and the newcomer get a revocation
+/// instead, for an operator who counts the successor. The eviction starts from the founding committee.
+#[test]
+fn order_is_confirmed_only_by_members_that_have_recorded_the_successor() {
+    for is_shown_to_member in [false, true] {
+        let (mut run, mut cluster) = start_run();
+        let apply_order = |cluster: &mut Cluster, id, operation| {
+            cluster.apply(create_operate_command(&cluster.state, id, operation));
+        };
+        let (old, new) = (run.world.nodes[0].id, create_member(REPLACEMENT_ID));
+        apply_order(
+            &mut cluster,
+            999,
+            Operation::ReplaceCoordinator { old, new },
+        );
+        cluster.apply(create_ready_report(
+            &cluster.state,
+            CoordinatorId(REPLACEMENT_ID),
+        ));
+        for index in 0..=NEWCOMER_INDEX {
+            install_snapshot(&mut run, index, &cluster.state);
+        }
+        let [mut changed, mut fork] = [(); 2].map(|()| Cluster {
+            state: cluster.state.clone(),
+            log: Vec::new(),
+        });
+        run.collect_signatures(&mut changed, &[0, 1, NEWCOMER_INDEX]);
+        assert_eq!(changed.state.committees.get_latest().version, 1);
+        apply_order(&mut fork, 1_000, Operation::Drain(get_ingest(6)));
+        for revoking in [&mut cluster, &mut changed] {
+            apply_order(revoking, 1_001, Operation::Revoke(BankId(3).into()));
+        }
+        let shown = if is_shown_to_member {
+            &changed
+        } else {
+            &cluster
+        };
+        for (index, shown) in [&fork, &fork, shown, &changed].into_iter().enumerate() {
+            install_snapshot(&mut run, index, &shown.state);
+        }
+        run.confirm_orders(&changed.state);
+        assert_eq!(run.confirmed_orders.is_empty(), !is_shown_to_member);
+        run.replicas[2].lose_disk(&mut run.world.nodes[2]);
+        let state = evict_leader(&mut run);
+        assert!(
+            state
+                .operator_chain
+                .get_orders()
+                .starts_with(&run.confirmed_orders)
+        );
+    }
+}
