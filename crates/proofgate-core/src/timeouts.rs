@@ -51,8 +51,6 @@ pub const NODE_LOST_TIMEOUT: Duration = Duration::from_secs(3);
 pub const SMALL_BODY_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// An upload or an overdue call that gets no answer for this long has stalled, and its connection is checked.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// A coordinator pings a few banks once it has heard from none for this long, and all of them as much later.
-pub const BANK_PING_INTERVAL: Duration = Duration::from_millis(500);
 /// A dial that gets no answer is replaced after at most this time and one round trip.
 pub const DIAL_INTERVAL: Duration = Duration::from_millis(400);
 /// While an upload is stalled, its bank calls a further node at this interval. The second is a coordinator.

@@ -11,7 +11,7 @@ use openraft::raft::{
 use proofgate_core::{
     BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal, PublicKey, Refusal,
     Signed, SubmissionId,
-    closing::{BankContact, BankPoll, FoldError, UploadProgress},
+    closing::{BankPoll, FoldError, UploadProgress},
     decision::{ClaimChecks, ClaimRequest, MAX_STATEMENT_BYTES, Verdicts},
     signer::{Attestation, ReleaseKey, Seal},
     state::{Command, Exclusions, Restart, RestartOrder, Subject},
@@ -141,8 +141,6 @@ pub struct IngestLoad {
     pub completed_upload_count: u64,
     /// The latest polls of the banks whose bodies are missing.
     pub bank_polls: Vec<BankPoll>,
-    /// What a coordinator hears from banks, once one has connected.
-    pub bank_contact: Option<BankContact>,
     /// Whether a write has failed recently.
     pub is_disk_failing: bool,
     /// Whether its disk has stalled recently.

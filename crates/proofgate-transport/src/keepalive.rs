@@ -131,15 +131,11 @@ impl Activity {
         (self.responded_at.lock()).map_or(Duration::ZERO, |instant| instant.elapsed())
     }
 
-    pub fn get_response_time(&self) -> Option<Instant> {
-        *self.responded_at.lock()
-    }
-
     pub fn request_ping(&self) {
         self.ping_requested.notify_one();
     }
 
-    pub fn record_response(&self) {
+    fn record_response(&self) {
         self.response_count.fetch_add(1, Relaxed);
         *self.responded_at.lock() = Some(Instant::now());
     }

@@ -3,7 +3,6 @@
 //! A request type implements [`Rpc`]. A [`Router`] maps it to a handler, [`serve`] accepts
 //! connections, and a [`Client`] makes calls. Messages use [`proofgate_core::protobuf`].
 
-mod bank_probe;
 mod capacity;
 mod client;
 mod connection_failure;
@@ -34,7 +33,6 @@ use proofgate_core::{
     protobuf::{Convert, Message},
 };
 
-pub use bank_probe::BankProbe;
 pub use client::{Blocklist, Client, is_connection_failure};
 pub use connection_failure::ConnectionFailure;
 pub use diagnosis::ConnectionDiagnosis;

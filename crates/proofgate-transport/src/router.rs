@@ -16,7 +16,7 @@ use proofgate_core::Role;
 use tonic::Status;
 
 use crate::{
-    BankProbe, ChunkReader, DownloadChunks, Peer, Rpc,
+    ChunkReader, DownloadChunks, Peer, Rpc,
     inbox::{Inbox, InboxWriter},
     limits::MemoryCharge,
     profile::get_profile,
@@ -62,7 +62,6 @@ pub struct Router {
     /// Why the procedures without a route are unavailable, if that is temporary.
     pub(crate) suspension: Option<&'static str>,
     hooks: Arc<Hooks>,
-    pub(crate) bank_probe: Arc<BankProbe>,
     pub(crate) bank_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
     pub(crate) handshake_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
 }
@@ -104,12 +103,6 @@ impl Router {
             self.hooks.guard.set(guard).is_ok(),
             "the router has two guards"
         );
-        self
-    }
-
-    /// Has the server register the connections of banks with `probe`.
-    pub fn set_bank_probe(mut self, probe: Arc<BankProbe>) -> Self {
-        self.bank_probe = probe;
         self
     }
 

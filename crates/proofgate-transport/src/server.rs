@@ -254,19 +254,14 @@ impl Server {
         let ping_pong = session.connection.ping_pong().expect("taken once");
         let distrusted = session.distrusted.take().expect("taken once");
         let keepalive = &get_profile(session.peer.principal.role).server_keepalive;
-        let (activity, probe) = (session.activity.clone(), &self.router.bank_probe);
-        let mut probe_entry =
-            (session.bank.as_ref()).map(|_| probe.add_connection(session.peer, activity.clone()));
+        let activity = session.activity.clone();
         tokio::select! {
             biased;
             Some(_) = displaced => "the bank exceeds max_connections".into(),
             Some(_) = evicted => "the connections of banks reach the open file limit".into(),
             () = sleep(validity.unwrap_or_default()) => "the certificate expired".into(),
             () = distrusted => "the authority of the certificate is no longer trusted".into(),
-            () = activity.wait_until_dead(ping_pong, keepalive) => {
-                probe_entry.iter_mut().for_each(|entry| entry.is_timed_out = true);
-                "keepalive timeout".into()
-            }
+            () = activity.wait_until_dead(ping_pong, keepalive) => "keepalive timeout".into(),
             reason = self.accept_requests(session) => reason,
         }
     }

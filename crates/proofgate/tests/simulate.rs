@@ -307,7 +307,7 @@ async fn hung_disk_of_one_ingest_node_does_not_pause_the_body_window() {
     assert_eq!(round["refusals"], json!({ "body_missing": 1 }), "{round}");
 }
 
-/// Each bank's process follows the rounds by a second route, so the coordinators stay in contact.
+/// The coordinators reach each other, so they cannot tell the fault from banks that send nothing.
 #[tokio::test]
 #[should_panic(expected = "known issue: banks that reach no coordinator are refused as late")]
 async fn known_issue_round_waits_for_banks_that_reach_no_coordinator() {

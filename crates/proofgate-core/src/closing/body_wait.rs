@@ -14,7 +14,6 @@ use std::{
 
 use super::{
     ClusterHealth, RoundAlarm, RoundWait,
-    bank_isolation::count_isolated_banks,
     congestion::{Congestion, UploadLoad},
     shared_outage::{MIN_BANK_COUNT, SharedOutages, count_banks},
     upload_rate::{SAMPLE_DURATION, UploadRate},
@@ -42,8 +41,6 @@ pub(super) struct Interval {
     pub is_late: bool,
     /// Whether a majority of the coordinators is overloaded or down.
     pub is_overloaded: bool,
-    /// Whether banks reach no coordinator.
-    pub are_banks_isolated: bool,
 }
 
 #[derive(Default)]
@@ -54,8 +51,7 @@ pub(super) struct BodyWait {
     time_since_deadline: Duration,
     /// The time since the deadline in which the service has been able to take connections.
     reconnect_time: Duration,
-    /// The time since the deadline without outages, plus any earlier isolation of the banks. It limits the pauses
-    /// that banks can cause.
+    /// The time since the deadline without outages, by which the pauses for an overload are limited.
     working_time: Duration,
     /// Whether a late tick has restarted the windows. That happens once, since on slow disks every tick is late.
     has_seen_late_tick: bool,
@@ -141,14 +137,6 @@ impl BodyWait {
         }
     }
 
-    /// Returns the number of awaited banks that reach no coordinator, if the round may wait for them.
-    pub fn count_isolated_banks(&self, round: &Round, health: &ClusterHealth) -> Option<usize> {
-        let has_missing_body =
-            |bank| (round.ledger.get_attempts(bank).iter()).any(|it| self.contains(it.id));
-        count_isolated_banks(round, health, has_missing_body)
-            .filter(|_| self.working_time < MAX_BACKLOG_PAUSE)
-    }
-
     /// Advances the timers of the missing bodies by one tick.
     pub fn advance(
         &mut self,
@@ -171,8 +159,6 @@ impl BodyWait {
         let is_outage = interval.is_outage || !health.can_store_bodies;
         if round.phase != Phase::Open {
             self.time_since_deadline += elapsed;
-        }
-        if round.phase != Phase::Open || interval.are_banks_isolated {
             self.working_time += elapsed * u32::from(!is_outage);
         }
         self.remaining_recovery_time = self.remaining_recovery_time.saturating_sub(elapsed);
@@ -182,8 +168,7 @@ impl BodyWait {
             && self.is_closed
             && !is_outage
             && !std::mem::replace(&mut self.has_seen_late_tick, true);
-        let restarts_window =
-            may_pause && (is_outage || is_first_late_tick || interval.are_banks_isolated);
+        let restarts_window = may_pause && (is_outage || is_first_late_tick);
         let has_new_slow_node = round.phase != Phase::Open && self.detect_slow_node(health);
         let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
         let is_congested = self.detect_congestion(round, health, elapsed);
@@ -220,7 +205,7 @@ impl BodyWait {
             let is_recent = !body
                 .get_remaining_silence(round, &health.timeouts)
                 .is_zero();
-            let is_excused = (has_node_failed && is_recent) || interval.are_banks_isolated;
+            let is_excused = has_node_failed && is_recent;
             // A bank can make its own upload look blocked, so only a node's backlog pauses the window.
             if is_active || is_outage || interval.is_late || is_excused {
                 body.silence = Duration::ZERO;

@@ -11,8 +11,7 @@ use crate::{
     Principal, SubmissionId,
     state::{Attempt, AttemptStatus, ExtensionCause, Phase, Round, RoundCommand, Tick},
     timeouts::{
-        COMMIT_TIMEOUT, QUIET_MARGIN, QUIET_TICK_INTERVAL, RESUMPTION_ALLOWANCE,
-        STALL_ALARM_TIMEOUT, TICK_INTERVAL, compute_stall_timeout,
+        COMMIT_TIMEOUT, QUIET_MARGIN, QUIET_TICK_INTERVAL, TICK_INTERVAL, compute_stall_timeout,
     },
 };
 
@@ -42,8 +41,6 @@ pub struct RoundDriver {
     /// The phase, the pending count and the uploaded bytes: one changes when a closed round advances.
     progress: Option<(Phase, u32, u64)>,
     stall_time: Duration,
-    /// The time for which banks have been isolated, since the latest alarm.
-    isolation_time: Duration,
     /// Whether the coordinators were overloaded or late during the latest tick.
     is_service_slow: bool,
     has_reported_extension: bool,
@@ -90,7 +87,6 @@ impl RoundDriver {
             are_bodies_evaluated: false,
             progress: None,
             stall_time: Duration::ZERO,
-            isolation_time: Duration::ZERO,
             is_service_slow: false,
             has_reported_extension: false,
             verified: BTreeSet::new(),
@@ -118,7 +114,7 @@ impl RoundDriver {
     ) -> DriverAction {
         let is_tick_late = now.saturating_sub(self.last_tick_at) > health.timeouts.max_tick;
         if std::mem::take(&mut self.is_recovering) {
-            self.delay_deadline(now + round.settings.recovery_window);
+            self.earliest_deadline = now + round.settings.recovery_window;
         }
         self.has_seen_outage |= !has_working_majority(round, health, &event);
         if self.is_new_term || is_tick_late || self.has_seen_outage {
@@ -208,15 +204,11 @@ impl RoundDriver {
             is_outage: self.is_recovering,
             is_late: measured > timeouts.max_tick,
             is_overloaded,
-            are_banks_isolated: self.detect_bank_isolation(round, health, (now, elapsed)),
         };
         self.bodies
             .advance(round, health, interval, &mut self.alarms);
         self.are_bodies_evaluated = false;
-        self.is_service_slow = interval.is_outage
-            || interval.is_late
-            || interval.is_overloaded
-            || interval.are_banks_isolated;
+        self.is_service_slow = interval.is_outage || interval.is_late || interval.is_overloaded;
         self.detect_stall(round, interval);
         let extension_cause = if is_new_term || has_seen_outage {
             Some(ExtensionCause::NewTerm)
@@ -225,34 +217,10 @@ impl RoundDriver {
         };
         Tick {
             // Round time stands still during an outage, whose ticks may also commit all at once.
-            elapsed_ms: elapsed_ms * u64::from(!has_seen_outage && !interval.are_banks_isolated),
+            elapsed_ms: if has_seen_outage { 0 } else { elapsed_ms },
             round_trip_ms: timeouts.round_trip.as_millis() as u32,
             extension_cause,
         }
-    }
-
-    /// Returns whether banks reach no coordinator. The deadline then waits until they can have reconnected.
-    fn detect_bank_isolation(
-        &mut self,
-        round: &Round,
-        health: &ClusterHealth,
-        (now, elapsed): (Duration, Duration),
-    ) -> bool {
-        let Some(bank_count) = self.bodies.count_isolated_banks(round, health) else {
-            self.isolation_time = Duration::ZERO;
-            return false;
-        };
-        self.delay_deadline(now + round.settings.recovery_window + RESUMPTION_ALLOWANCE);
-        self.isolation_time += elapsed;
-        if self.isolation_time >= STALL_ALARM_TIMEOUT {
-            self.isolation_time = Duration::ZERO;
-            self.alarms.push(RoundAlarm::BanksIsolated { bank_count });
-        }
-        true
-    }
-
-    fn delay_deadline(&mut self, time: Duration) {
-        self.earliest_deadline = self.earliest_deadline.max(time);
     }
 
     fn detect_stall(&mut self, round: &Round, interval: Interval) {

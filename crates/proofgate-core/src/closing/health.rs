@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::{
-    BankId, Principal, Role, SubmissionId,
+    Principal, Role, SubmissionId,
     timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
 };
 
@@ -45,17 +45,6 @@ pub struct NodeHealth {
     pub completed_upload_count: u64,
     /// The latest poll that this coordinator has received for each missing body.
     pub bank_polls: Vec<BankPoll>,
-    /// What this coordinator hears from banks, once one has connected.
-    pub bank_contact: Option<BankContact>,
-}
-
-/// What one coordinator hears from the enrolled banks.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct BankContact {
-    /// The time since the latest byte from any of them.
-    pub silence_ms: u64,
-    /// If none has answered a ping: those that have not closed their connections.
-    pub unresponsive_banks: Vec<BankId>,
 }
 
 /// A bank's request to log its header, or for the outcome. It shows that the bank is up.

@@ -3,7 +3,6 @@
 //! Their state is soft: a new leader starts new ones from the log and from heartbeats. Times are
 //! durations since an arbitrary instant of the leader's monotonic clock.
 
-mod bank_isolation;
 mod body_wait;
 mod clock_check;
 mod congestion;
@@ -22,6 +21,6 @@ pub use deadline::FlushReply;
 pub use driver::{DriverAction, DriverEvent, RoundDriver};
 pub use fold_weights::{ClassSum, FoldWeights, WeightCorrection};
 pub use folding::{FoldAction, FoldError, FoldInputs, FoldPlan, FoldScheduler};
-pub use health::{BankContact, BankPoll, ClusterHealth, NodeHealth, UploadProgress};
+pub use health::{BankPoll, ClusterHealth, NodeHealth, UploadProgress};
 pub use round_pacer::{MAX_ROUND_BURST, RoundPacer};
 pub use waits::{RoundAlarm, RoundWait, find_opening_stall};

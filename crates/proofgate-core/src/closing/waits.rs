@@ -99,11 +99,6 @@ pub enum RoundAlarm {
         /// The number of silent uploads.
         silent_count: u32,
     },
-    /// No bank is in contact with any coordinator, and the connections of several are dead.
-    BanksIsolated {
-        /// The number of those that the round awaits.
-        bank_count: usize,
-    },
     /// A closed round has made no progress for a while.
     Stalled {
         /// The first thing that it waits for.
@@ -124,7 +119,6 @@ impl RoundAlarm {
             Self::DeadlineExtended { .. } => "deadline_extended",
             Self::BodiesLost { .. } => "bodies_lost",
             Self::UploadsSilent { .. } => "uploads_silent",
-            Self::BanksIsolated { .. } => "unreachable_from_banks",
             Self::Stalled { .. } | Self::NotOpening { .. } => "round_stalled",
         }
     }
@@ -253,10 +247,6 @@ impl fmt::Display for RoundAlarm {
             Self::UploadsSilent { node, silent_count } => write!(
                 formatter,
                 "{silent_count} uploads to {node} fell silent within a second; check the network between the banks and that node"
-            ),
-            Self::BanksIsolated { bank_count } => write!(
-                formatter,
-                "banks answer no coordinator, and the round waits for {bank_count} that were connected; check the network between the banks and the coordinators"
             ),
             Self::Stalled { wait } => write!(formatter, "no progress while waiting for {wait}"),
             Self::NotOpening { missing } => write!(formatter, "the start waits for {missing}"),

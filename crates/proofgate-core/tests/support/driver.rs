@@ -20,7 +20,6 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         uploads: Vec::new(),
         completed_upload_count: 0,
         bank_polls: Vec::new(),
-        bank_contact: None,
     };
     ClusterHealth {
         timeouts: Timeouts::from_round_trip_ms(0),

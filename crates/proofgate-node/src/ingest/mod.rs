@@ -23,10 +23,10 @@ use std::{
 };
 
 use anyhow::Context;
-use proofgate_core::{BankId, Role};
+use proofgate_core::Role;
 use proofgate_dataplane::body::{BodyStore, RoundBodies};
 use proofgate_proto::MIB;
-use proofgate_transport::{BankProbe, Router, Status};
+use proofgate_transport::{Router, Status};
 use tokio::sync::Semaphore;
 
 pub(crate) use self::{
@@ -109,7 +109,6 @@ pub(crate) struct Ingest {
     headers: WaitingHeaders,
     transfers: Transfers,
     pub bank_polls: BankPolls,
-    bank_probe: Arc<BankProbe>,
     unreachable_nodes: UnreachableNodes,
     partners: Partners,
     disk_stall: RecentEvent,
@@ -139,7 +138,6 @@ impl Ingest {
             headers: WaitingHeaders::default(),
             transfers: Transfers::default(),
             bank_polls: BankPolls::default(),
-            bank_probe: Arc::default(),
             unreachable_nodes: UnreachableNodes::default(),
             partners: Partners::new(node),
             disk_stall: RecentEvent::default(),
@@ -154,7 +152,6 @@ impl Ingest {
 
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         partial_sum::add_routes(router, self)
-            .set_bank_probe(self.bank_probe.clone())
             .route_upload(self, upload::handle_upload)
             .route(self, reads::handle_read_body)
             .route(self, reads::handle_fetch)
@@ -178,12 +175,6 @@ impl Ingest {
             completed_upload_count: self.transfers.count_completed(),
             bank_polls: (self.replica.get()).map_or_else(Vec::new, |replica| {
                 self.bank_polls.list_polls(&replica.applied.read())
-            }),
-            bank_contact: self.replica.get().and_then(|replica| {
-                let roster = &replica.applied.read().roster;
-                self.bank_probe.poll_contact(|peer| {
-                    (roster.find_bank(BankId(peer.principal.id), peer.public_key)).is_some()
-                })
             }),
             is_backlogged: has_backlog || self.store.is_memory_exhausted(),
             copy_delays: self.partners.list_delays(),

@@ -9,10 +9,7 @@ use futures::future::join_all;
 use proofgate_client::{
     Answer, Bank, ClientConfig, Error, PreparedSubmission, Round, SendOptions, Session,
 };
-use proofgate_core::{
-    BankId, Refusal, Role,
-    state::{Operation, Phase},
-};
+use proofgate_core::{BankId, Refusal, Role, state::Phase};
 use proofgate_transport::Endpoint;
 use tokio::join;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -397,44 +394,6 @@ async fn shared_outage_is_awaited_after_a_change_of_the_leader() {
     let sends = banks.iter().map(|bank| bank.bank.send(&bank.prepared));
     let (results, ()) = tokio::join!(join_all(sends), end_outage);
     assert!(results.iter().all(Result::is_ok), "{results:?}");
-}
-
-/// Unlike `Cluster::open_round`, it connects no bank.
-async fn start_round_without_banks() -> Cluster {
-    let (cluster, round_limit) = (Cluster::start(create_setup(100, 9)).await, Some(1));
-    cluster.operate(Operation::Resume { round_limit }).await;
-    cluster
-}
-
-/// Prepares three banks, and begins an outage of their links.
-async fn isolate_banks(cluster: &Cluster) -> Vec<LinkedBank> {
-    let banks = join_all((1..=3).map(|id| LinkedBank::prepare(cluster, id))).await;
-    banks.iter().for_each(|bank| bank.link.schedule_outage(0));
-    banks
-}
-
-/// The coordinators reach each other. The alarm takes longer than the round.
-#[tokio::test]
-async fn round_waits_while_no_bank_reaches_a_coordinator() {
-    let cluster = start_round_without_banks().await;
-    let banks = isolate_banks(&cluster).await;
-    cluster.release_clock();
-    cluster.wait_for_alarm("unreachable_from_banks", None).await;
-    banks.iter().for_each(|bank| bank.link.end_outage());
-    join_all(banks.iter().map(LinkedBank::expect_receipt)).await;
-}
-
-#[tokio::test]
-async fn dead_banks_hold_no_round_while_an_idle_bank_answers_pings() {
-    let cluster = start_round_without_banks().await;
-    let _idle = LinkedBank::prepare(&cluster, 4).await;
-    let _dead = isolate_banks(&cluster).await;
-    cluster.release_clock();
-    let has_ended = async || {
-        let info = cluster.operator.get_session().get_round().await.unwrap();
-        info.latest_certificate.is_some()
-    };
-    wait_until("the end of the round", has_ended).await;
 }
 
 /// The bank's polls stand for those between its calls to failed nodes, which take twice the silence limit.

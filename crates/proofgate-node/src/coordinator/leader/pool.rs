@@ -139,7 +139,6 @@ impl Pool {
                 uploads: load.uploads.clone(),
                 completed_upload_count: load.completed_upload_count,
                 bank_polls: load.bank_polls.clone(),
-                bank_contact: load.bank_contact.clone(),
             })
         })
     }
