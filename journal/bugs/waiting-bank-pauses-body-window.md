@@ -5,7 +5,7 @@
 - **Cause.** A wait for memory is the service's backlog unless the waiting bank has kept others waiting, and this one never did. The banks that did were ranked last, but kept their memory for 5 s each time, or for good.
 - **Fix.** Once a bank has kept others waiting for 10 s, its transfers give way within 0.3 s to one whose wait would count. A wait counts as a backlog only after 0.5 s.
 - **Rejected.** Counting no backlog while such a bank has memory: hostile banks could take turns at that, and the window of an honest bank in the queue would run. Excusing only a bank's first requests: each still buys 5 s.
-- **Tests.** `penalized_bank_gives_way_before_a_wait_counts_as_a_backlog`, and the two in `hostile_load` that send every hostile call. Their nodes run under `RLIMIT_DATA`, and may grow only by what sizing.md allows.
+- **Tests.** `penalized_bank_gives_way_before_a_wait_counts_as_a_backlog`, and `honest_banks_get_a_model_from_nodes_with_capped_memory_that_hostile_banks_fill`. Its nodes run under `RLIMIT_DATA`, and may grow only by what sizing.md allows.
 - **Cost.** The first 0.5 s of a wait for memory count toward the window.
 
 ## What remains

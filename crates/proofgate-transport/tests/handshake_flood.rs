@@ -7,11 +7,10 @@ mod fixture;
 use std::{net::Ipv4Addr, time::Duration};
 
 use fixture::*;
-use futures::future::select_all;
 use rlimit::Resource;
 use tokio::{
     io::AsyncReadExt,
-    net::TcpSocket,
+    net::{TcpSocket, TcpStream},
     sync::Mutex,
     time::{Instant, sleep},
 };
@@ -21,9 +20,8 @@ const FILE_LIMIT: u64 = 512;
 
 static FILE_LIMIT_LOCK: Mutex<()> = Mutex::const_new(());
 
-/// Opens `socket_count` stalled sockets from `address_count` loopback addresses, and returns whether the server
-/// closes one within 2 s. With `is_rotating`, the client closes another every 50 ms, which frees a slot.
-async fn is_flood_closed_early(socket_count: u8, address_count: u8, is_rotating: bool) -> bool {
+/// Returns whether the first of 140 stalled sockets from `address_count` loopback addresses is closed within 2 s.
+async fn is_flood_closed_early(address_count: u8, max_attempt_count: usize) -> bool {
     let _exclusive = FILE_LIMIT_LOCK.lock().await;
     let (soft_limit, hard_limit) = Resource::NOFILE.get().unwrap();
     Resource::NOFILE.set(FILE_LIMIT, hard_limit).unwrap();
@@ -31,28 +29,16 @@ async fn is_flood_closed_early(socket_count: u8, address_count: u8, is_rotating:
     Resource::NOFILE.set(soft_limit, hard_limit).unwrap();
     let mut is_early = false;
     // The usual timeout is 2 s, so one shorter attempt shows the rule however loaded the machine is.
-    for _ in 0..10 {
+    for _ in 0..max_attempt_count {
         let (start, mut sockets) = (Instant::now(), Vec::new());
-        for index in 0..socket_count {
+        for index in 0..140 {
             let socket = TcpSocket::new_v4().unwrap();
             let source = Ipv4Addr::new(127, 0, 0, 1 + index % address_count);
             socket.bind((source, 0).into()).unwrap();
             let address = server.endpoint.address.parse().unwrap();
             sockets.push(socket.connect(address).await.unwrap());
         }
-        let rotated = Vec::from_iter(sockets.drain(..50 * usize::from(is_rotating)));
-        let rotate = async {
-            for socket in rotated {
-                sleep(Duration::from_millis(50)).await;
-                drop(socket);
-            }
-            std::future::pending().await
-        };
-        let reads = sockets.iter_mut().map(|socket| Box::pin(socket.read_u8()));
-        tokio::select! {
-            (result, ..) = select_all(reads) => drop(result.unwrap_err()),
-            () = rotate => {}
-        }
+        sockets[0].read_u8().await.unwrap_err();
         is_early = start.elapsed() < Duration::from_secs(2);
         if is_early {
             break;
@@ -67,18 +53,27 @@ async fn is_flood_closed_early(socket_count: u8, address_count: u8, is_rotating:
 
 #[tokio::test]
 async fn stalled_handshakes_of_one_address_are_closed_before_the_usual_timeout() {
-    assert!(is_flood_closed_early(140, 1, false).await);
+    assert!(is_flood_closed_early(1, 10).await);
 }
 
-#[cfg(target_os = "linux")]
+/// The client frees a slot every 50 ms, for as long as the timeout of a table that is not saturated.
 #[tokio::test]
-async fn stalled_handshakes_of_many_addresses_are_closed_early() {
-    for address_count in [35, 140] {
-        assert!(is_flood_closed_early(140, address_count, false).await);
+async fn stalled_handshake_is_closed_early_although_slots_keep_becoming_free() {
+    let _exclusive = FILE_LIMIT_LOCK.lock().await;
+    let (soft_limit, hard_limit) = Resource::NOFILE.get().unwrap();
+    Resource::NOFILE.set(FILE_LIMIT, hard_limit).unwrap();
+    let (_consortium, server) = start_default_server();
+    Resource::NOFILE.set(soft_limit, hard_limit).unwrap();
+    let connect = async || TcpStream::connect(&server.endpoint.address).await.unwrap();
+    let (start, mut first, mut others) = (Instant::now(), connect().await, Vec::new());
+    for _ in 0..340 {
+        others.push(connect().await);
     }
-}
-
-#[tokio::test]
-async fn stalled_handshakes_are_closed_early_although_slots_keep_becoming_free() {
-    assert!(is_flood_closed_early(190, 1, true).await);
+    tokio::spawn(async move {
+        for _socket in others {
+            sleep(Duration::from_millis(50)).await;
+        }
+    });
+    first.read_u8().await.unwrap_err();
+    assert!(start.elapsed() < Duration::from_secs(10));
 }

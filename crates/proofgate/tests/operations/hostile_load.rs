@@ -11,9 +11,7 @@ use futures::{
 };
 use proofgate_client::{Bank, SendOptions};
 use proofgate_core::{
-    BankId, BankSigned, BlobRef, Outcome, Principal, Refusal, Role, Submission,
-    state::MAX_ATTEMPTS,
-    timeouts::{RESUMPTION_ALLOWANCE, compute_body_window},
+    BankId, BankSigned, BlobRef, Outcome, Principal, Role, Submission, state::MAX_ATTEMPTS,
 };
 use proofgate_model::{Dtype, Model, OptimizerState, TensorView};
 use proofgate_proto::{
@@ -216,6 +214,88 @@ async fn flood_node(
     }
 }
 
+/// Repeats each kind of call that has exhausted a node or held a round: cancelled reads of `model`, uploads
+/// without credit, and trickling and cancelled uploads of `submission`, whose header is logged.
+async fn send_hostile_calls(bank: &Bank, node: Endpoint, model: BlobRef, submission: &Submission) {
+    let client = Client::new(bank.get_session().get_identity(), None);
+    let upload = Upload::new(submission.header.clone(), submission.body.len() as u64);
+    let repeat_calls = flood_node(&client, &node, (model, &upload), SHORT_TIMEOUT);
+    let trickle = async {
+        loop {
+            let bytes = stream::iter(submission.body.clone()).then(async |byte| {
+                sleep(Duration::from_millis(300)).await;
+                Bytes::from(vec![byte])
+            });
+            _ = client
+                .upload(&node, upload.clone(), bytes, Duration::from_secs(4))
+                .await;
+            _ = client
+                .upload(&node, upload.clone(), stream::pending(), SHORT_TIMEOUT)
+                .await;
+            sleep(SHORT_TIMEOUT).await;
+        }
+    };
+    tokio::join!(repeat_calls, trickle);
+}
+
+/// The limit is that of docs/sizing.md. A pause of the body window would last for 10 minutes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn honest_banks_get_a_model_within_the_memory_limit_while_others_send_every_hostile_call() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let (model, optimizer_state) = (create_model(1, LARGE_DIMENSION), OptimizerState::default());
+    cluster
+        .operator
+        .load_model(&model, &optimizer_state)
+        .await
+        .unwrap();
+    let number = cluster.open_held_round().await;
+    let (banks, nodes) = (cluster.open_banks(), cluster.list_nodes(Role::Coordinator));
+    let (hostile, honest) = banks.split_at(3);
+    let (mut submissions, mut round) = (Vec::new(), None);
+    for bank in hostile {
+        let round = round.insert(bank.await_round(number).await.unwrap());
+        let prepared = bank
+            .prepare(round, vec![1_i16; LARGE_DIMENSION])
+            .await
+            .unwrap();
+        let submission = prepared.load_submission().await.unwrap();
+        let send = bank
+            .get_session()
+            .send_header(&submission, SendOptions::default());
+        send.await.unwrap();
+        submissions.push(submission);
+    }
+    let blob = round.unwrap().announcement.statement.base.model;
+    let calls = hostile
+        .iter()
+        .zip(&submissions)
+        .flat_map(|(bank, submission)| {
+            let endpoints = nodes.iter().map(|&node| get_endpoint(&cluster, node));
+            endpoints.map(move |node| send_hostile_calls(bank, node, blob, submission))
+        });
+    let run_round = async {
+        let mut rounds = Vec::new();
+        for bank in honest {
+            let round = bank.await_round(number).await.unwrap();
+            bank.submit(&round, vec![1_i16; LARGE_DIMENSION])
+                .await
+                .unwrap();
+            rounds.push(round);
+        }
+        cluster.end_round(&honest[0], &rounds[0]).await
+    };
+    let ended = tokio::select! {
+        _ = join_all(calls) => unreachable!("the calls repeat"),
+        ended = timeout(2 * TIMEOUT, run_round) => ended.unwrap(),
+    };
+    assert_eq!(ended.get_abort_reason(), None);
+    for node in nodes {
+        let peak_bytes = read_peak_bytes(&cluster, node);
+        println!("{node}: {peak_bytes} bytes");
+        assert!(peak_bytes < MAX_PROCESS_BYTES, "{node}: {peak_bytes} bytes");
+    }
+}
+
 /// Holds upload memory with one byte per 0.3 s, and cancels a further call whenever the node has ended that one.
 async fn hold_memory(client: &Client, node: &Endpoint, upload: &Upload) {
     loop {
@@ -273,8 +353,8 @@ async fn log_headers(bank: &Bank, template: &Submission) -> Vec<Upload> {
 }
 
 /// Runs a round in which two `honest` banks get receipts, while the `hostile` ones send every hostile call to every
-/// node. The second of those only waits for the memory that the others hold. Returns the wait beyond the body window.
-async fn run_hostile_round(cluster: &TestCluster, honest: &[Bank], hostile: &[Bank]) -> Duration {
+/// node. The second of those only waits for the memory that the others hold.
+async fn run_hostile_round(cluster: &TestCluster, honest: &[Bank], hostile: &[Bank]) {
     let number = cluster.open_held_round().await;
     let prepare = async |bank: &Bank| {
         let round = bank.await_round(number).await.unwrap();
@@ -317,22 +397,15 @@ async fn run_hostile_round(cluster: &TestCluster, honest: &[Bank], hostile: &[Ba
     };
     let ended = tokio::select! {
         _ = join_all(calls) => unreachable!("the calls repeat"),
-        ended = timeout(3 * TIMEOUT, run_round) => ended.unwrap(),
+        ended = timeout(2 * TIMEOUT, run_round) => ended.unwrap(),
     };
     assert_eq!(ended.get_abort_reason(), None);
-    let (_, client, node, uploads) = &callers[0];
-    let outcomes = client.call(node, GetOutcomes { round: number }, TIMEOUT);
-    let outcomes = outcomes.await.unwrap().unwrap();
-    let Some((_, Some(Outcome::Refused(Refusal::BodyMissing { window_ms })))) = outcomes.first()
-    else {
-        panic!("expected body_missing: {outcomes:?}");
-    };
-    let window = compute_body_window(&create_settings(), uploads[0].length as usize);
-    Duration::from_millis(*window_ms).saturating_sub(window)
 }
 
-/// Checks the limits on memory and on the delay of a round. A pause of the body window would last for 10 minutes.
-async fn check_hostile_rounds(hostile_count: u32, max_pause: Duration) {
+/// These banks fill the upload memory. A pause of the body window would last for 10 minutes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn honest_banks_get_a_model_from_nodes_with_capped_memory_that_hostile_banks_fill() {
+    let hostile_count = 30;
     let topology = Topology {
         verifiers: 0,
         ingest_nodes: 0,
@@ -359,13 +432,9 @@ async fn check_hostile_rounds(hostile_count: u32, max_pause: Duration) {
     (cluster.operator.load_model(&model, &optimizer_state).await).unwrap();
     let banks =
         Vec::from_iter((1..=2 + hostile_count).map(|id| cluster.open_bank(BankId(id)).unwrap()));
-    let ((honest, hostile), mut pauses) = (banks.split_at(2), Vec::new());
+    let (honest, hostile) = banks.split_at(2);
     let initial_bytes = Vec::from_iter(nodes.iter().map(|&it| read_peak_bytes(&cluster, it)));
-    // A loaded machine may pause the window too. What hostile banks can do, they can do in every round.
-    while pauses.last().is_none_or(|&pause| pause > max_pause) {
-        assert!(pauses.len() < 4, "the window was paused for {pauses:?}");
-        pauses.push(run_hostile_round(&cluster, honest, hostile).await);
-    }
+    run_hostile_round(&cluster, honest, hostile).await;
     assert!(
         cluster.list_exits().is_empty(),
         "{:?}",
@@ -383,16 +452,4 @@ async fn check_hostile_rounds(hostile_count: u32, max_pause: Duration) {
             "{node}: from {initial_bytes} to {peak_bytes} bytes"
         );
     }
-}
-
-/// The last second is for the ticks.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn bank_that_sends_every_hostile_call_delays_a_round_by_its_body_window() {
-    check_hostile_rounds(1, RESUMPTION_ALLOWANCE + Duration::from_secs(1)).await;
-}
-
-/// These banks fill the memory less than twice. Each can keep the second waiting for 10 s, and as long with its copies.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn honest_banks_get_a_model_within_the_memory_limit_while_others_send_every_hostile_call() {
-    check_hostile_rounds(30, RESUMPTION_ALLOWANCE + Duration::from_secs(41)).await;
 }

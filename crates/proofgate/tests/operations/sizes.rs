@@ -114,7 +114,9 @@ async fn sizes_weight_the_model_but_not_the_report() {
         let answer = session.get_client().call(&endpoint, request, TIMEOUT).await;
         assert_contains(answer.unwrap_err().message(), "upgrade proofgate");
     }
-    let request = ListOrders { protocol_version: 1 };
+    let request = ListOrders {
+        protocol_version: 1,
+    };
     let answer = session.get_client().call(&endpoint, request, TIMEOUT).await;
     assert!(!answer.unwrap().is_empty());
 
