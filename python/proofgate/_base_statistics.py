@@ -4,9 +4,12 @@ The published model is the common base plus the adapter. Training changes the st
 base although its parameters are frozen, and no round publishes the change.
 """
 
-import hashlib
+import sys
 from collections.abc import Collection
-from typing import Any
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from proofgate._sources import Source
 from proofgate._storage import is_meta_tensor, is_sharded
@@ -14,6 +17,13 @@ from proofgate._storage import is_meta_tensor, is_sharded
 # The record is an attribute of its layer, so a wrapper and a copy of the module have it too.
 _RECORD_ATTRIBUTE = "_proofgate_base_statistics"
 _SAMPLE_SIZE = 16
+_MIN_RELATIVE_TOLERANCE = 1e-5
+
+
+class _Sample(NamedTuple):
+    values: NDArray[Any]
+    tolerance: float
+    """The absolute error of rounding, as by `merge_adapter` and `unmerge_adapter`."""
 
 
 def reset_base_statistics(
@@ -31,24 +41,42 @@ def reset_base_statistics(
         if id(buffer) in names and buffer.is_floating_point()
         if not (is_meta_tensor(buffer) or is_sharded(buffer))
     ]
-    base_digest = _digest_parameters(source, base_names) if buffers else None
+    samples = _sample_parameters(source, base_names) if buffers else []
+    compared_samples, is_same_base = None, False
     changed_names = []
     for layer, key, buffer in buffers:
         records = vars(layer).setdefault(_RECORD_ATTRIBUTE, {})
-        digest, values = records.get(key, (None, None))
-        if digest != base_digest or values.shape != buffer.shape:
-            records[key] = base_digest, buffer.detach().to("cpu", copy=True)
+        previous_samples, values = records.get(key, ([], None))
+        if previous_samples is not compared_samples:
+            compared_samples = previous_samples
+            is_same_base = _are_samples_close(samples, previous_samples)
+        if values is None or not is_same_base or values.shape != buffer.shape:
+            values = buffer.detach().to("cpu", copy=True)
         elif not (keep_statistics or buffer.allclose(values.to(buffer), 0, 0, equal_nan=True)):
             buffer.data.copy_(values)
             changed_names.append(names[id(buffer)])
+        records[key] = samples, values
     return changed_names
 
 
-def _digest_parameters(source: Source, base_names: Collection[str]) -> bytes:
-    """Hash the first values of each frozen parameter, whatever its name and its device."""
-    digest = hashlib.sha256()
+def _sample_parameters(source: Source, base_names: Collection[str]) -> list[_Sample]:
+    """Copy the first values of each frozen parameter, whatever its name and its device."""
+    samples = []
     for name, tensor in source.tensors.items():
         if name in base_names and name in source.frozen_names and not is_meta_tensor(tensor):
-            values = tensor.to_local() if is_sharded(tensor) else tensor
-            digest.update(repr(values.flatten()[:_SAMPLE_SIZE].tolist()).encode())
-    return digest.digest()
+            local = tensor.to_local() if is_sharded(tensor) else tensor
+            values = np.nan_to_num(local.flatten()[:_SAMPLE_SIZE].tolist(), posinf=0, neginf=0)
+            epsilon = (
+                sys.modules["torch"].finfo(local.dtype).eps if local.is_floating_point() else 0
+            )
+            relative_tolerance = max(4 * epsilon, _MIN_RELATIVE_TOLERANCE)
+            samples.append(_Sample(values, relative_tolerance * np.abs(values).max(initial=0)))
+    return samples
+
+
+def _are_samples_close(samples: list[_Sample], previous_samples: list[_Sample]) -> bool:
+    return len(samples) == len(previous_samples) and all(
+        new.values.shape == old.values.shape
+        and np.allclose(new.values, old.values, 0, max(new.tolerance, old.tolerance))
+        for new, old in zip(samples, previous_samples, strict=True)
+    )

@@ -3,7 +3,8 @@
 Each rank has its own clock. If one starts another step while the others are in `submit`, their
 collective calls are paired wrongly. So the first rank that reads `training_seconds` after a step
 decides for all, in the store of the process group. That is no collective call: one rank alone may
-read the time, or be the only one that uses this package.
+read the time, or be the only one that uses this package. Ranks whose steps make no collective call
+do not wait for each other, so each of them follows its own clock.
 """
 
 import functools
@@ -31,6 +32,10 @@ class StepAgreement:
         """None until a rank has loaded a module."""
         self._decision = ""
         """The last known value in the store: "continue" or "stop", and the count of steps."""
+        self._checked_step_count: int | None = None
+        self._collective_count: int | None = None
+        """The count of collective calls at the first read after `_checked_step_count` steps."""
+        self._is_independent = False
 
     def track_parameters(self, parameters: Iterable[Any]) -> None:
         """Count the steps of each optimizer that has one of `parameters`, or a sharded one."""
@@ -54,6 +59,12 @@ class StepAgreement:
         seconds = self._round.get_training_seconds()
         if self._margin_seconds is None or (store := _get_store()) is None:
             return seconds
+        if self._checked_step_count != self._step_count:
+            count = _count_collective_calls()
+            self._is_independent = count is not None and count == self._collective_count
+            self._checked_step_count, self._collective_count = self._step_count, count
+        if self._is_independent:
+            return seconds
         # A loop that takes no counted step, or no further one, must end while it can still submit.
         is_overdue = self._round.get_remaining_seconds() <= self._margin_seconds / 2
         if is_overdue or (self._decision == "continue 0" and self._step_count == 0):
@@ -66,11 +77,14 @@ class StepAgreement:
 
     def _decide_step(self, store: Any, has_time: bool) -> bool:
         """Return whether the ranks take another step. `has_time` counts if none has decided yet."""
-        # The store of torchrun outlives its workers, whose counts start at 0 again.
-        restart_count = os.environ.get("TORCHELASTIC_RESTART_COUNT")
-        key = f"proofgate/{self._bank.get_key()}/{self._round.get_number()}/{restart_count}"
+        key = f"proofgate/{self._bank.get_key()}/{self._round.get_number()}"
         step_count = self._step_count
         proposal = f"{'continue' if has_time else 'stop'} {step_count}"
+        if not self._decision:
+            self._decision = store.compare_set(key, "", proposal).decode()
+            # The store of torchrun outlives its workers, whose counts start at 0 again.
+            if int(self._decision.split()[1]) > step_count:
+                self._decision = store.compare_set(key, self._decision, proposal).decode()
         while True:
             action, _, decided_count = self._decision.partition(" ")
             if action == "stop":
@@ -91,6 +105,15 @@ def _get_store() -> Any:
     if module is None or not module.is_initialized() or module.get_world_size() == 1:
         return None
     return module._get_default_store()
+
+
+def _count_collective_calls() -> int | None:
+    """Return this rank's count in all process groups, or None if a backend has no counter."""
+    try:
+        groups = list(sys.modules["torch.distributed.distributed_c10d"]._world.pg_map)
+        return sum(group._get_sequence_number_for_group() for group in groups)
+    except (AttributeError, RuntimeError):
+        return None
 
 
 @functools.cache

@@ -48,6 +48,19 @@ def test_a_bank_can_keep_the_statistics_of_its_base(model, options):
     assert network(ROWS).equal(expected)
 
 
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_base_that_merging_has_rounded_gets_its_statistics_back(model, dtype):
+    model.load_into(network := create_network())
+    layers = change_statistics(network).to(dtype).get_base_model()
+    weight = layers[0].weight.clone()
+    nn.init.normal_(layers[0].lora_B["default"].weight, std=0.3)
+    network.merge_adapter()
+    network.unmerge_adapter()
+    assert not layers[0].weight.equal(weight)
+    model.load_into(network)
+    assert layers[1].running_mean.equal(create_network().to(dtype).get_base_model()[1].running_mean)
+
+
 def test_another_base_keeps_its_statistics(model):
     model.load_into(network := create_network())
     network.load_state_dict(create_network(1).state_dict())

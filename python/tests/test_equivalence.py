@@ -490,21 +490,33 @@ def test_a_tree_gets_the_statistics_first_and_then_keeps_what_a_module_does(
 @pytest.mark.parametrize("keep_statistics", [False, True])
 def test_a_tree_keeps_its_excluded_statistics(tmp_path, scope, keep_statistics):
     def create_scoped_tree(value):
-        return {"kernel": np.ones((2, 2), "f4"), scope: create_tree(value)["batch_stats"]}
+        layer = create_tree(value)["batch_stats"]
+        parameters = {"scale": np.ones_like(layer["mean"])} if scope == "norm" else {}
+        return {"kernel": np.ones((2, 2), "f4"), scope: layer | parameters}
 
     def load_tree(value):
         model.load_into(tree := create_scoped_tree(value), keep_statistics=keep_statistics)
         return tree[scope]["mean"][0]
 
     initial = create_scoped_tree(5 + keep_statistics)
-    model = proofgate.write_initial_model(tmp_path / "model", initial, f"{scope}.*")
+    model = proofgate.write_initial_model(tmp_path / "model", initial, ["*.mean", "*.var"])
     published = 5 + keep_statistics
     # The first dict can have any values. Those of 0 or 1 belong to a new one.
     assert list(map(load_tree, [3, 9, 3, 0, 1, 9])) == [published, 9, *[published] * 3, 9]
 
 
+def test_a_frozen_scaler_in_a_tree_is_loaded_every_time(write_model):
+    def create_scaled_tree(value):
+        return {"kernel": np.ones((2, 2), "f4"), "scaler": create_tree(value)["batch_stats"]}
+
+    model = write_model(create_scaled_tree(5), "scaler.*")
+    for value in (5, 9):
+        model.load_into(tree := create_scaled_tree(value))
+        assert tree["scaler"]["mean"][0] == 5
+
+
 def test_a_trained_parameter_with_the_name_of_an_excluded_statistic_is_reset(write_model):
-    network = nn.ParameterDict({name: torch.ones(2) for name in ("mean", "var", "weight")})
+    network = nn.ParameterDict({name: torch.ones(2) for name in ("mean", "var", "scale")})
     model = write_model(network, ["mean", "var"])
     for _ in range(2):
         network["mean"].data += 1

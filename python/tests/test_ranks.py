@@ -20,6 +20,7 @@ from torch.nn.parallel import DistributedDataParallel
 RANK_COUNT = 2
 ROWS = torch.ones(2, 4)
 ROUND_NUMBERS = itertools.count(1)
+BARRIER_NUMBERS = itertools.count()
 PROBE = nn.Linear(4, 1)
 
 
@@ -55,10 +56,17 @@ def check_loading_and_submission(path):
             )
 
 
-def count_training_steps(path, wrap_network, step_limit, is_first_reader=True):
+def await_other_rank():
+    """A barrier that is no collective call, so only those of the training step are counted."""
+    store, number = torch.distributed.distributed_c10d._get_default_store(), next(BARRIER_NUMBERS)
+    store.set(f"barrier/{number}/{torch.distributed.get_rank()}", "")
+    store.wait([f"barrier/{number}/{rank}" for rank in range(RANK_COUNT)])
+
+
+def count_training_steps(path, wrap_network, step_limit, is_first_reader=True, round_number=None):
     """Run the guide's loop on a rank whose clock runs out after `step_limit` steps."""
     model, step_count = proofgate.write_initial_model(path, create_layers(0)), 0
-    round_number = next(ROUND_NUMBERS)
+    round_number = round_number or next(ROUND_NUMBERS)
     native = SimpleNamespace(
         get_number=lambda: round_number,
         get_model=lambda: model._native,
@@ -69,16 +77,20 @@ def count_training_steps(path, wrap_network, step_limit, is_first_reader=True):
     )
     bank = SimpleNamespace(get_key=lambda: "bank")
     training_round, layers = proofgate.Round(native, bank), create_layers(1)
-    network = wrap_network(layers)
+    network = wrap_network(layers) if wrap_network else layers
     optimizer = torch.optim.SGD(network.parameters(), 0.01)
     training_round.model.load_into(layers)
 
     def read_seconds_in_order():
+        if wrap_network is None and step_count > 0:
+            if step_count == 1 and not is_first_reader:
+                await_other_rank()
+            return training_round.training_seconds
         if not is_first_reader:
-            torch.distributed.barrier()
+            await_other_rank()
         seconds = training_round.training_seconds
         if is_first_reader:
-            torch.distributed.barrier()
+            await_other_rank()
         return seconds
 
     while read_seconds_in_order() > 0:
@@ -100,6 +112,23 @@ def check_end_of_training(rank, path):
             assert step_count == limits[first_rank]
 
 
+def check_restarted_ranks(rank, path):
+    """Each agent of torchrun counts its own restarts, and the store has the earlier decision."""
+    os.environ["TORCHELASTIC_RESTART_COUNT"] = str(rank)
+    round_number = next(ROUND_NUMBERS)
+    for limits in [(5, 7), (2, 4), (0, 1)]:
+        step_count = count_training_steps(path, fully_shard, limits[rank], rank == 0, round_number)
+        assert step_count == limits[0]
+
+
+def check_independent_ranks(rank, path):
+    """No step is collective. Rank 0 takes all its steps during the first one of rank 1."""
+    step_limit = (6, 3)[rank]
+    assert count_training_steps(path, None, step_limit, rank == 0) == step_limit
+    if rank == 0:
+        await_other_rank()
+
+
 def check_rank_without_the_package(rank, path):
     """Only rank 0 joins the round, so a collective call of the package would have no partner."""
     if rank == 0:
@@ -107,9 +136,9 @@ def check_rank_without_the_package(rank, path):
         return
     network = DistributedDataParallel(create_layers(1))
     for _ in range(3):
-        torch.distributed.barrier()
+        await_other_rank()
         network(ROWS).sum().backward()
-    torch.distributed.barrier()
+    await_other_rank()
 
 
 def test_ranks_load_submit_and_stop_alike(tmp_path):
@@ -130,5 +159,7 @@ if __name__ == "__main__":
     torch.distributed.init_process_group("gloo", store=store, **options)
     check_loading_and_submission(directory / str(rank))
     check_end_of_training(rank, directory / str(rank))
+    check_restarted_ranks(rank, directory / str(rank))
+    check_independent_ranks(rank, directory / str(rank))
     check_rank_without_the_package(rank, directory / str(rank))
     torch.distributed.destroy_process_group()

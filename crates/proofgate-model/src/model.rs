@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crate::annotations::{Annotations, Version};
 use crate::hashed_bytes::HashedBytes;
 use crate::layout::{Entry, Layout, UpdateRule};
-use crate::normalization::{find_normalizations, is_paired, is_running, split_name};
+use crate::normalization::{find_normalizations, is_batch_statistic, is_running, split_name};
 use crate::tensor::{parse_safetensors, read_f32_values};
 use crate::{Dtype, ModelError, Moments, Normalization, TensorView};
 
@@ -128,9 +128,12 @@ impl Model {
         let is_counter = name.ends_with("num_batches_tracked")
             || (tensor.dtype == Dtype::U32 && split_name(name).1 == "count")
             || (tensor.is_integer() && entry.shape.iter().all(|&length| length == 1));
-        let get_excluded_tensor = |name: &str| {
+        let get_tensor = |name: &str| {
             let entry = &self.layout.entries[self.layout.find_index(name).ok()?];
-            (entry.update_rule == UpdateRule::Excluded).then(|| self.view_entry(entry))
+            Some((
+                self.view_entry(entry),
+                entry.update_rule == UpdateRule::Excluded,
+            ))
         };
         Ok(match entry.update_rule {
             UpdateRule::Trained => TensorRole::Trained,
@@ -139,7 +142,7 @@ impl Model {
                 self.get_role(&self.layout.entries[source_index].name)?
             }
             UpdateRule::Excluded if is_counter || is_running(name) => TensorRole::Local,
-            UpdateRule::Excluded if is_paired(name, get_excluded_tensor) => TensorRole::Local,
+            UpdateRule::Excluded if is_batch_statistic(name, get_tensor) => TensorRole::Local,
             UpdateRule::Excluded => TensorRole::Frozen,
         })
     }

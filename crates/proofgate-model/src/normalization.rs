@@ -134,11 +134,12 @@ pub(crate) fn is_running(name: &str) -> bool {
         || scope.split(['.', '/']).any(|part| part == "batch_stats")
 }
 
-/// Returns true if `name` is the mean or the variance of a pair that import takes for statistics, as in
-/// Flax NNX. `get_tensor` returns the tensors that may be in it.
-pub(crate) fn is_paired<'a>(
+/// Returns true if `name` is in the excluded pair of a mean and a variance of a batch normalization of
+/// Flax NNX or Haiku. Any other pair can be constant, as in an input scaler. `get_tensor` returns a
+/// tensor, and whether it is excluded.
+pub(crate) fn is_batch_statistic<'a>(
     name: &str,
-    get_tensor: impl Fn(&str) -> Option<TensorView<'a>>,
+    get_tensor: impl Fn(&str) -> Option<(TensorView<'a>, bool)>,
 ) -> bool {
     // Flax Linen lists what an optimizer changes under `params`.
     if split_name(name)
@@ -152,12 +153,25 @@ pub(crate) fn is_paired<'a>(
         let (prefix, suffix) = name.rsplit_once(ending)?;
         Some(format!("{prefix}mean{suffix}"))
     });
+    let is_in_batch_normalization = |mean: &TensorView| {
+        let is_sibling_excluded = |variable: &str| {
+            let (prefix, suffix) = mean.name.rsplit_once("mean")?;
+            let (tensor, is_excluded) = get_tensor(&format!("{prefix}{variable}{suffix}"))?;
+            (tensor.shape == mean.shape).then_some(is_excluded)
+        };
+        // A scaler of scikit-learn has a constant `scale` too, but no `bias`.
+        mean.name.contains("mean_ema")
+            || is_sibling_excluded("scale")
+                .is_some_and(|is_excluded| !is_excluded || is_sibling_excluded("bias").is_some())
+    };
     own_means.chain([name.to_owned()]).any(|mean_name| {
         list_partners(&mean_name).iter().any(|spread| {
             let names = [&mean_name, spread.get_name()];
             names.contains(&name)
-                && matches!(names.map(&get_tensor), [Some(mean), Some(variance)]
-                    if mean.shape == variance.shape && is_variance_like(&variance))
+                && matches!(names.map(&get_tensor), [Some((mean, true)), Some((variance, true))]
+                    if mean.shape == variance.shape
+                        && is_variance_like(&variance)
+                        && is_in_batch_normalization(&mean))
         })
     })
 }

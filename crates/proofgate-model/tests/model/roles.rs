@@ -134,22 +134,45 @@ fn version_1_statistics_are_averaged_if_they_are_valid_f32_values() {
 }
 
 #[test]
-fn excluded_pair_of_a_mean_and_a_variance_is_local() {
+fn excluded_mean_and_variance_are_local_only_in_a_batch_normalization() {
     use TensorRole::{Frozen, Local};
-    for (names, variance, expected) in [
-        (["a.norm.mean", "a.norm.var"], 1.0, Local),
-        (["a.mean.value", "a.var.value"], 1.0, Local),
-        (["a/mean:0", "a/variance:0"], 1.0, Local),
-        (["a/mean_ema/average", "a/var_ema/average"], 1.0, Local),
-        (["a.log_mean", "a.log_var"], -1.0, Frozen),
-        (["a.params.mean", "a.params.var"], 1.0, Frozen),
-        (["a.first.mean", "a.second.var"], 1.0, Frozen),
+    let pair = ["a.mean", "a.var"];
+    for (names, variance, trained_name, frozen_names, expected) in [
+        (pair, 1.0, "a.scale", &[][..], Local),
+        (pair, 1.0, "w", &["a.scale", "a.bias"], Local),
+        (["mean.value", "var.value"], 1.0, "scale.value", &[], Local),
+        (
+            ["a/mean_ema/average", "a/var_ema/average"],
+            1.0,
+            "w",
+            &[],
+            Local,
+        ),
+        (pair, 1.0, "b.scale", &[], Frozen),
+        (pair, 1.0, "a.bias", &[], Frozen),
+        (pair, 1.0, "w", &["a.scale"], Frozen),
+        (pair, -1.0, "a.scale", &[], Frozen),
+        (
+            ["params.mean", "params.var"],
+            1.0,
+            "params.scale",
+            &[],
+            Frozen,
+        ),
+        (["a.mean", "b.var"], 1.0, "a.scale", &[], Frozen),
     ] {
-        let mut tensors = Vec::from(names.map(|name| create_vector(name, &[variance])));
-        tensors.push(create_vector("weight", &[1.0]));
-        let model = Model::from_tensors(&tensors, &["a*".into()]).unwrap();
+        let excluded_names = names.iter().chain(frozen_names);
+        let patterns: Vec<_> = excluded_names
+            .clone()
+            .map(|&name| name.to_owned())
+            .collect();
+        let mut tensors: Vec<_> = excluded_names
+            .map(|name| create_vector(name, &[variance]))
+            .collect();
+        tensors.push(create_vector(trained_name, &[1.0]));
+        let model = Model::from_tensors(&tensors, &patterns).unwrap();
         let roles = names.map(|name| model.get_role(name).unwrap());
-        assert_eq!(roles, [expected; 2], "{names:?}");
+        assert_eq!(roles, [expected; 2], "{patterns:?}, {trained_name}");
     }
 }
 
