@@ -6,10 +6,10 @@
 
 **Cause:** The base's buffers counted as frozen. Training changed them, `submit` dropped them, and `load_into` had no values for them.
 
-**Fix:** The first `load_into` records them in their layers. Later calls restore them, unless `keep_statistics` or `skip` applies, and warn with the two remedies: eval mode, or `modules_to_save`. A sample of the frozen parameters shows when the bank has loaded another base.
+**Fix:** The first `load_into` records them in their layers. Later calls restore them, unless `keep_statistics` or `skip` applies, and warn with the two remedies: eval mode, or `modules_to_save`. A sample of the frozen parameters shows when the bank has loaded another base. It may differ by rounding: with an exact digest, a model tester's `merge_adapter` and `unmerge_adapter` silently disabled the reset.
 
 **Rejected:** a refusal would end the loop of every such bank, although its adapter is useful if its data resembles the base's. Forcing eval mode would change how the bank trains.
 
-**Cost:** The tester's bank now measures the true 0.51 until it applies a remedy. Changing the base's dtype or merging the adapter into it counts as another base.
+**Cost:** The tester's bank now measures the true 0.51 until it applies a remedy. A base with a merged adapter counts as another base.
 
 **Tests:** `python/tests/test_base_statistics.py`.

@@ -8,8 +8,13 @@
 
 **Fix:** After `load_into`, a hook counts the steps of the module's optimizer. The first rank that reads `training_seconds` after a step decides whether it is 0, by `compare_set` on one key in the store of the process group. Otherwise it is still the rank's own time.
 
+**Two regressions,** which a model tester found:
+
+- The key contained `TORCHELASTIC_RESTART_COUNT`, which each node counts alone. After one node's restart, the ranks disagreed again. Now a rank's first read replaces a decision about a later step, which earlier workers have left.
+- A slow rank that trained alone continued to the fastest rank's count of steps, and the bank got `LateError`. Now a rank follows its own clock if the sequence numbers of its process groups show no collective call in its last step.
+
 **Rejected:** a collective call in the property would hang every program that reads it on rank 0 alone. The first fix, an `all_reduce` after each step, covered only sharded modules. Under DDP it would hang a program in which only rank 0 uses the package.
 
-**Cost:** one call to the store per step and rank. A loop without a `torch.optim` optimizer gets no agreement.
+**Cost:** one call to the store per step and rank. A loop without a `torch.optim` optimizer gets no agreement. A decision holds between accumulated batches, for at most half of the margin. Only gloo was tested.
 
 **Test:** `test_ranks_load_submit_and_stop_alike` in `python/tests/test_ranks.py`. It expected the count of the shorter clock, and now expects that of the first reader, in both orders.
