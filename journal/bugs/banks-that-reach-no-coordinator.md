@@ -12,7 +12,8 @@ With all packets of five banks dropped for 70 s, from 4 s before the deadline, e
 
 - With a tenth of the banks allowed another route, 163 hostile banks that had stopped answering held a round beside two honest ones.
 - A model tester suspended three banks for 3 s of every 4 s, while no other was connected. The round stayed open without an alarm, since the 6 s for reconnecting did not count toward the limit.
-- To keep the bound on a round's delay, the wait shared the 10 minutes of a backlog. By reading, three banks could use those up, so that honest banks on a congested link were refused.
+- To keep the bound on a round's delay, the wait shared the 10 minutes of a backlog. The tester let three suspended banks use those up, and 3 and 4 of 5 honest banks on a congested link then got `body_missing`.
+- The coordinators knew the banks only in memory, so a rolling restart ended the wait.
 
 A fix needs evidence that banks cannot produce, such as probes from outside that the operator runs.
 
