@@ -85,3 +85,16 @@ A model reviewer that had written none of these changes read every test that was
 | `test_equivalence.py`, `test_a_copy_is_refused_after_a_skip_*` | A fourth case, and a garbage collection | Stricter. The new case fails with the Python code of `b19e7ca`, and the other three keep their targets alive |
 
 The new rule that only an upload's first call can be too slow has no test: those three files of fault tests pass without it.
+
+## A fourth check, from `14a659d` to `1d2f687`
+
+A model reviewer read the changed tests, and found these weaker. It did not see the restored ones.
+
+| Test | What was weaker | Result |
+|---|---|---|
+| `hostile_load.rs` | A longer timeout, a slower flood, and no memory limit with default settings. A new limit on the delay had to hold in only one of four rounds | The earlier test is restored beside the new ones. The new limit is dropped |
+| `handshake_flood.rs` | Any socket could close first, and one case had ten attempts | Restored. The flood from many addresses has only a unit test |
+| `bank_paths.rs`, the black hole | Only the move was due within 10 s, and not the receipt | Restored |
+| `folds.rs`, `lost_bodies.rs` | No test on processes expected `DataLost` | One does, for a round that 0.3 has begun |
+
+`byzantine_leader.rs` keeps its assertions. It gives the signers every attestation and no order record, so it tests neither.
