@@ -8,4 +8,4 @@
 - **Rejected:** 32 batches at once within the exchange's 2 s. On a slow link all would time out at every attempt.
 - **Tests:** `history_survives_quick_replacements`, `history_survives_quickly_replaced_disks`. A first version raced 150 rounds against the exchange, and passed without the fix; these stop the exchange.
 - **Cost:** A join also waits for up to 64 MiB from each member.
-- **Still open:** Readiness covers the copy in memory, which is saved with two syncs per round. A model tester replaced all three disks in turn and then stopped every coordinator; two kept 188 of 406 rounds. Readiness would have to await `save_records`. That was not built, and has no test.
+- **Still open:** Readiness covers the copy in memory, which is saved with two syncs per round. A model tester replaced all three disks in turn and then stopped every coordinator; two kept 188 of 406 rounds. Readiness would have to await `save_records`. That was not built. `known_issue_new_disk_is_ready_only_with_a_saved_history` shows the bug.

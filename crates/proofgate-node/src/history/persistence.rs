@@ -59,6 +59,7 @@ impl History {
         loop {
             tokio::time::sleep(SAVE_INTERVAL).await;
             _ = unsaved_rounds.wait_for(|rounds| !rounds.is_empty()).await;
+            crate::failpoint::wait_while_armed("save_history").await;
             let changes = (self.store.lock()).take_changes(self.node.consortium.cluster_id);
             let directory = get_directory(&self.node);
             // After a failed write, the next start copies the record from the other coordinators.

@@ -165,6 +165,23 @@ async fn returning_member_is_ready_only_with_the_rounds_that_it_lacks() {
     .await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue: ready before the history is saved")]
+async fn known_issue_new_disk_is_ready_only_with_a_saved_history() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    cluster.run_round().await;
+    let member = cluster.list_leader_first().await[1];
+    cluster.kill_nodes(&[member]);
+    cluster.nodes.wipe_node(member).unwrap();
+    cluster.arm_failpoint(member, "save_history", "fail");
+    cluster.start_nodes(&[member]);
+    (cluster.wait_for_status(member, "readiness", |it| it.is_ready)).await;
+    assert!(
+        cluster.get_data_path(member).join("history/1").exists(),
+        "known issue: ready before the history is saved"
+    );
+}
+
 /// The evicted coordinator is the one that a new operator's process calls first. It answers at once, and accuses all others.
 #[tokio::test]
 async fn evicted_coordinator_answers_no_question_about_a_bank() {
