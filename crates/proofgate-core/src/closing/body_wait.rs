@@ -58,6 +58,8 @@ pub(super) struct BodyWait {
     /// The nodes that have been slow since the deadline. Each restarts the windows once: a hung disk shows only
     /// when a body reaches it, so a bank may have to try one node after another.
     slow_nodes: BTreeSet<Principal>,
+    /// The nodes that were in the placement at the previous tick.
+    upload_targets: BTreeSet<Principal>,
     /// The time for which an overloaded minority has paused the banks' silence.
     minority_pause_time: Duration,
     /// The time since any upload had a sufficient rate. The others may speed up once it has ended.
@@ -93,6 +95,8 @@ struct MissingBody {
     is_unobserved: bool,
     /// Whether a shared outage has restarted its window, which happens once.
     has_restarted_window: bool,
+    /// Whether a node has left the placement after the deadline while receiving it. That restarts its window once.
+    has_lost_upload_target: bool,
     /// The longest round trip that its bank has reported.
     round_trip: Option<Duration>,
     rate: UploadRate,
@@ -170,6 +174,7 @@ impl BodyWait {
             && !std::mem::replace(&mut self.has_seen_late_tick, true);
         let restarts_window = may_pause && (is_outage || is_first_late_tick);
         let has_new_slow_node = round.phase != Phase::Open && self.detect_slow_node(health);
+        let removed_targets = self.detect_removed_targets(health);
         let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
         let is_congested = self.detect_congestion(round, health, elapsed);
         let is_delayed = health.are_uploads_delayed(|id| self.bodies.contains_key(id));
@@ -198,9 +203,12 @@ impl BodyWait {
                 true => (elapsed, window_elapsed),
                 false => Default::default(),
             };
-            let is_active = body
-                .rate
-                .observe(streams.remove(id).unwrap_or_default(), elapsed);
+            let body_streams = streams.remove(id).unwrap_or_default();
+            // A thin link may show only in late copies, which remove its node from the placement without `is_slow`.
+            let is_first_target_loss = self.is_closed
+                && (body_streams.iter()).any(|(node, _)| removed_targets.contains(node))
+                && !std::mem::replace(&mut body.has_lost_upload_target, true);
+            let is_active = body.rate.observe(body_streams, elapsed);
             // A bank that had long been silent was not silenced by this failure.
             let is_recent = !body
                 .get_remaining_silence(round, &health.timeouts)
@@ -212,7 +220,7 @@ impl BodyWait {
             } else if body.rate.is_open() || !is_queue_suspected {
                 body.silence += elapsed;
             }
-            if restarts_window || has_new_slow_node {
+            if restarts_window || has_new_slow_node || is_first_target_loss {
                 body.waited = Duration::ZERO;
             } else if !is_window_paused {
                 body.waited += window_elapsed;
@@ -474,6 +482,14 @@ impl BodyWait {
         let slow_nodes = health.list_live_nodes().filter(|node| node.is_slow);
         self.slow_nodes.extend(slow_nodes.map(|node| node.node));
         self.slow_nodes.len() > known_count
+    }
+
+    /// Returns the nodes that have left the placement since the previous tick.
+    fn detect_removed_targets(&mut self, health: &ClusterHealth) -> BTreeSet<Principal> {
+        let targets = health.nodes.iter().filter(|node| node.is_upload_target);
+        let targets = targets.map(|node| node.node).collect();
+        let previous_targets = std::mem::replace(&mut self.upload_targets, targets);
+        &previous_targets - &self.upload_targets
     }
 
     /// Returns whether a node has just failed, so that its banks need time to find another one.

@@ -204,6 +204,34 @@ fn each_node_that_becomes_slow_restarts_the_body_window_once() {
     );
 }
 
+/// Ingest node 1 receives the body. A node is outside the placement in every other second, from 3 s after the deadline on.
+#[test]
+fn body_window_restarts_once_if_the_receiving_node_leaves_the_placement() {
+    for (removed_id, extension_ms) in [(2, 0), (1, 3_000)] {
+        let (mut cluster, mut leader) = start_round();
+        let submission = cluster.prepare_valid(2);
+        cluster.submit(&submission);
+        leader.get_node(get_ingest(1)).uploads.push(UploadProgress {
+            submission: submission.header.statement.compute_id(),
+            received_bytes: 1,
+            is_blocked: false,
+            idle_ms: 0,
+        });
+        let expected_ms =
+            DEADLINE_MS + extension_ms + cluster.get_round().clock.get_body_window_ms();
+        let refused_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
+            let age_s = leader.now.as_secs().checked_sub(DEADLINE_MS / 1_000 + 3);
+            leader.get_node(get_ingest(removed_id)).is_upload_target =
+                age_s.is_none_or(|it| it % 2 == 1);
+            cluster.get_outcome(&submission).is_some()
+        });
+        assert!(
+            refused_at_ms.abs_diff(expected_ms) < 500,
+            "removed_id {removed_id}: refused at {refused_at_ms} ms; expected {expected_ms} ms"
+        );
+    }
+}
+
 #[test]
 fn backlog_of_a_slow_node_pauses_the_window_only_if_a_missing_body_may_need_the_node() {
     for (is_upload_target, uploading_bank, pause_ms) in

@@ -1,0 +1,33 @@
+# Two impaired coordinators cost a bank its round
+
+Found by `proofgate simulate --random 277079`, one of 112 seeds. It failed in 8 of 9 further runs, and in 5 of 6 with the code before acceptances [waited for their fold](receipt-before-fold.md).
+
+Four coordinators take the bodies of 300,000 coordinates. In round 2, banks do not reach the leader from 1.15 s before the deadline, and a follower has 5 Mbit/s from 0.1 s before it. Both faults outlast the body window.
+Bank 11 submits 1 s before the deadline, and gets `body_missing` 6.4 s after it.
+
+**Cause.** The body window kept running although the service had found the receiving node slow. In all 13 kept runs that failed, the leader gave up while the throttled
+follower had 79 to 100% of the body. One run with additional logging showed this:
+
+| Seconds after the deadline | Event |
+|---|---|
+| 0.0 | The upload to the leader has stalled. The bank calls the throttled follower, with the leader in `unreachable_nodes`, and gets about 140,000 bytes/s |
+| 1.9 | The follower's copy is late, which is blamed on its partner |
+| 3.1 | The copy to a second partner is late too, and the follower leaves the placement |
+| 6.4 | The body expires, about as its last byte arrives |
+
+Four mechanisms missed it:
+
+- The window restarted only for `NodeHealth::is_slow`, which is not set for a node that leaves the placement for late copies.
+- A slow node hands over no upload that has `unreachable_nodes`, since that bank may reach no other node.
+- The bank leaves a path only below half of the rate that it needs.
+- The body has 1,017,866 bytes, and test transfers begin at 1 MiB.
+
+**Fix.** When a node leaves the placement after the deadline, the window of each body that it is receiving starts again, once per body.
+
+**Cost.** A round can wait one more body window for such an upload, also for a hostile bank's.
+
+**Not changed.** The slow node still keeps that upload. `unreachable_nodes` lists only the nodes that the bank has tried, so a handover could take a bank from the only node that it reaches.
+If the node has left the placement before the deadline or before the call, the window does not restart, so by the code such a bank can still be refused. No run has shown that.
+Why the upload got under a quarter of the link's rate was not measured.
+
+**Test.** `outages::body_window_restarts_once_if_the_receiving_node_leaves_the_placement`. With the fix, the seed passed in 3 of 3 runs, which waited 7.0 to 7.4 s for the body.
