@@ -19,15 +19,14 @@ impl ClusterState {
             .find(|round| round.get_number() == number)
             .ok_or_else(|| {
                 let expected = self.certificates.len() as u64 + 1;
-                if (1..expected).contains(&number) {
+                if let Some(certificate) = self.get_certificate(number) {
                     let oldest_retained = self
                         .archive
                         .front()
                         .map_or(expected, |round| round.get_number());
                     // An eviction has aborted it before any log held its signed announcement.
-                    let certificate = &self.certificates[number as usize - 1].statement;
                     let is_recent = number >= oldest_retained.min(expected - 1);
-                    if is_recent && certificate.get_publication().is_none() {
+                    if is_recent && certificate.statement.get_publication().is_none() {
                         return Refusal::RoundAborted { round: number };
                     }
                     Refusal::Expired {
@@ -162,7 +161,9 @@ impl ClusterState {
             let digest = Digest::compute(&refused.statement.bytes);
             self.find_replayed_header(refused, digest).cloned()
         });
-        let round = self.round.as_mut().expect("only the current round is open");
+        let Some(round) = &mut self.round else {
+            return;
+        };
         let checked = committed.and_then(|()| check_content(round, &header));
         round.ledger.record_header(id, header);
         changes.banks.push(id.bank);

@@ -83,7 +83,7 @@ impl Round {
             if is_by_operator(&request.reason) || !is_by_operator(&reason) {
                 return;
             }
-            self.dismissed_abort_count += 1;
+            self.dismissed_abort_count = self.dismissed_abort_count.wrapping_add(1);
         }
         let consents = BTreeSet::new();
         self.abort_request = Some(AbortRequest { reason, consents });
@@ -95,7 +95,7 @@ impl Round {
             return;
         };
         if !vote.is_consent {
-            self.dismissed_abort_count += 1;
+            self.dismissed_abort_count = self.dismissed_abort_count.wrapping_add(1);
             return;
         }
         request.consents.insert(voter);

@@ -180,12 +180,12 @@ impl Ledger {
                 batch_index,
                 leaf_index,
             } => {
-                let batch = &self.batches[batch_index as usize];
+                let batch = self.batches.get(batch_index as usize)?;
                 let tree = batch
                     .tree
                     .get_or_init(|| Arc::new(AcceptanceTree::build(batch.leaves.iter().copied())));
                 Some(Outcome::Accepted(Box::new(Receipt {
-                    acceptance: batch.leaves[leaf_index as usize],
+                    acceptance: *batch.leaves.get(leaf_index as usize)?,
                     batch: batch.endorsed.clone(),
                     leaf_index,
                     path: tree.get_path(leaf_index),
@@ -200,7 +200,7 @@ impl Ledger {
     ) -> impl DoubleEndedIterator<Item = &Endorsed<AcceptanceBatch>> {
         self.unsigned_batches
             .iter()
-            .map(|&index| &self.batches[index as usize].endorsed)
+            .filter_map(|&index| Some(&self.batches.get(index as usize)?.endorsed))
     }
 
     /// Passes an unsigned batch to `add_signature`, which returns whether a majority has now signed it.
@@ -211,15 +211,13 @@ impl Ledger {
         changes: &mut Changes,
     ) {
         if self.unsigned_batches.contains(&index)
-            && add_signature(&mut self.batches[index as usize].endorsed)
+            && let Some(batch) = self.batches.get_mut(index as usize)
+            && add_signature(&mut batch.endorsed)
         {
             self.unsigned_batches.remove(&index);
-            changes.banks.extend(
-                self.batches[index as usize]
-                    .leaves
-                    .iter()
-                    .map(|leaf| leaf.bank),
-            );
+            changes
+                .banks
+                .extend(batch.leaves.iter().map(|leaf| leaf.bank));
         }
     }
 
@@ -334,8 +332,8 @@ impl Ledger {
 
     /// Refuses the pending attempts of `bank`.
     pub(super) fn refuse_bank(&mut self, bank: BankId, refusal: &Refusal, changes: &mut Changes) {
-        for index in 0..self.get_attempts(bank).len() {
-            self.refuse(self.get_attempts(bank)[index].id, refusal.clone(), changes);
+        for id in Vec::from_iter(self.get_attempts(bank).iter().map(|attempt| attempt.id)) {
+            self.refuse(id, refusal.clone(), changes);
         }
     }
 

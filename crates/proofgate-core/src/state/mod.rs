@@ -1,6 +1,19 @@
 //! The replicated state machine. It is pure and deterministic: the same commands in the same order
 //! give the same state on every coordinator.
 
+// A panic here would recur on every coordinator at every start. Each exception states why it is unreachable.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::expect_used,
+        clippy::indexing_slicing,
+        clippy::panic,
+        clippy::string_slice,
+        clippy::unreachable,
+        clippy::unwrap_used
+    )
+)]
+
 mod admission;
 mod bodies;
 mod body_reports;
@@ -13,6 +26,11 @@ mod command;
 mod endorsement;
 mod evidence;
 #[cfg(feature = "dishonest")]
+#[allow(
+    clippy::expect_used,
+    clippy::indexing_slicing,
+    reason = "only tests call it"
+)]
 mod forgery;
 mod holders;
 mod ledger;
@@ -230,16 +248,14 @@ impl ClusterState {
     }
 
     fn archive_certified_round(&mut self) {
-        if let Some(round) = self.round.take_if(|round| round.is_certified()) {
-            self.archive_round(round);
+        if let Some(round) = self.round.take_if(|round| round.is_certified())
+            && let Some(certificate) = round.certificate.clone()
+        {
+            self.archive_round(round, certificate);
         }
     }
 
-    fn archive_round(&mut self, mut round: Round) {
-        let certificate = round
-            .certificate
-            .clone()
-            .expect("a certified round has a certificate");
+    fn archive_round(&mut self, mut round: Round, certificate: Endorsed<Certificate>) {
         let trained_dimension = round.announcement.statement.plan.dimension as u64;
         self.model = Some(certificate.statement.to_model(trained_dimension));
         self.certificates.push(Arc::new(certificate));

@@ -63,6 +63,7 @@ impl ClusterState {
             Operation::Register(nodes) => self.register_nodes(nodes)?,
             Operation::AddOperator(operator) => self.check_new_operator(operator)?,
             Operation::Upgrade(upgrade) => self.upgrade_cluster(*upgrade)?,
+            #[expect(clippy::unreachable, reason = "`apply` calls `check_command` first")]
             Operation::Evict(_) => unreachable!("check_command refuses an eviction"),
             Operation::SetSizes(sizes) => {
                 sizes.iter().try_for_each(|sizes| self.check_sizes(sizes))?;

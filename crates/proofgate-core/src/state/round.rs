@@ -97,6 +97,10 @@ impl Round {
     }
 
     /// Returns the public inputs of the round's proofs.
+    #[expect(
+        clippy::expect_used,
+        reason = "`open_round`, `restore_round` and `verify_evidence` check the parameters"
+    )]
     pub fn to_context(&self) -> RoundContext {
         self.announcement
             .statement

@@ -64,7 +64,7 @@ impl OperatorChain {
 
     /// Returns the training settings after `order_count` orders.
     fn replay_training(&self, order_count: usize) -> TrainingSettings {
-        let mut orders = self.orders[..order_count].iter().rev();
+        let mut orders = self.orders.iter().take(order_count).rev();
         let settings = orders.find_map(|order| match &order.statement.operation {
             Operation::Configure(settings) => Some(settings),
             Operation::Upgrade(upgrade) => Some(&upgrade.settings),
@@ -79,7 +79,7 @@ impl OperatorChain {
     /// the sizes had one for every bank of that time.
     fn replay_sizes(&self, order_count: usize) -> Option<(BankSizes, u32)> {
         let operations =
-            (self.orders[..order_count].iter()).map(|order| &order.statement.operation);
+            (self.orders.iter().take(order_count)).map(|order| &order.statement.operation);
         let mut indexed = operations.clone().enumerate().rev();
         let (index, sizes) = indexed.find_map(|(index, operation)| match operation {
             Operation::SetSizes(sizes) => Some((index, sizes)),

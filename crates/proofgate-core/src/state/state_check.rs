@@ -186,6 +186,7 @@ impl ClusterState {
         )?;
         // Until the upgrade, no operation of a version-1 cluster is signed.
         let Some(charter) = ordered_state.chain.get_charter() else {
+            self.list_rounds().try_for_each(Round::check_progress)?;
             return require_kept("the charter", consortium.get_charter().is_none());
         };
         self.verify_administration(&ordered_state)?;
@@ -199,6 +200,7 @@ impl ClusterState {
         self.round
             .iter()
             .try_for_each(|round| self.verify_round(round, consortium, &ordered_state))?;
+        self.list_rounds().try_for_each(Round::check_progress)?;
         self.list_rounds().try_for_each(Round::verify_receipts)?;
         // Version 1 logged no evidence.
         for round in (self.list_rounds()).filter(|round| round.get_number() >= charter.first_round)
@@ -367,7 +369,7 @@ impl ClusterState {
         let mut expected = latest.members.clone();
         let leaver_index = (expected.iter()).position(|member| Some(member.id) == *leaver);
         match (leaver_index, newcomer.clone()) {
-            (Some(index), Some(new)) => expected[index] = new,
+            (Some(index), Some(new)) => _ = expected.splice(index..=index, [new]),
             (Some(index), None) => _ = expected.remove(index),
             (None, new) => expected.extend(new),
         }
@@ -430,10 +432,8 @@ impl ClusterState {
         let (announcement, number) = (&round.announcement.statement, round.get_number());
         let is_next = number == self.certificates.len() as u64 + 1
             && announcement.cluster_id == consortium.cluster_id
-            && *round.committee == *self.committees.get_for_round(number)
-            && announcement.to_context().is_ok();
+            && *round.committee == *self.committees.get_for_round(number);
         require_support("round", is_next)?;
-        require_support("round time", round.clock.is_consistent())?;
         // A false signature would count toward the majority that honest signers complete.
         round.announcement.verify_signatures(&round.committee)?;
         let orders = self.operator_chain.get_orders();
@@ -511,6 +511,20 @@ fn is_abort_supported(reason: &AbortReason, number: u64, ordered_state: &Ordered
 }
 
 impl Round {
+    /// Checks the parameters, the clock and the phase, on which the transitions of a round rely.
+    fn check_progress(&self) -> Result<(), StateError> {
+        require_support("round", self.announcement.statement.to_context().is_ok())?;
+        require_support("round time", self.clock.is_consistent())?;
+        let result = (self.certificate.as_ref()).map(|signed| &signed.statement.result);
+        let is_consistent = match self.phase {
+            Phase::Open | Phase::Closed => result.is_none(),
+            Phase::Sealed => result.is_none() && self.masked_sum.is_some(),
+            Phase::Published => matches!(result, Some(RoundResult::Published(_))),
+            Phase::Aborted => matches!(result, Some(RoundResult::Aborted(_))),
+        };
+        require_support("phase", is_consistent)
+    }
+
     /// Returns whether this has the announcement of `own`, and every receipt that `own` can give.
     fn keeps_receipts(&self, own: &Self) -> bool {
         let (ledger, own_ledger) = (&self.ledger, &own.ledger);

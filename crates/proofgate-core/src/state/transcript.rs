@@ -133,6 +133,10 @@ impl ClusterState {
 
     /// Returns whether this state, which is restored from `transcripts`, may lack a confirmed order. That is one
     /// on another fork of the chain, whose holders are a majority with `unknown_count` further members.
+    #[expect(
+        clippy::indexing_slicing,
+        reason = "`fork_index` is a position in both chains"
+    )]
     pub(crate) fn may_lack_order(&self, transcripts: &[&Transcript], unknown_count: usize) -> bool {
         let orders = self.operator_chain.get_orders();
         let is_built_on = create_support_check(&self.committees, transcripts);
@@ -260,6 +264,7 @@ type SettingsByHead = BTreeMap<Option<Digest>, (RoundSettings, u32)>;
 /// Replays the valid chain that majority-signed statements have built on. Among those, it takes the one
 /// that most transcripts follow at each fork: a confirmed order is held by a majority, so it wins against any
 /// that the leader has shown to a minority only.
+#[expect(clippy::expect_used, reason = "`chains` includes the empty one")]
 fn select_chain(
     consortium: &Consortium,
     committees: &CommitteeChain,
@@ -354,6 +359,7 @@ impl Ledger {
                 ledger.accepted.push(id);
                 let record = ledger.banks.entry(id.bank).or_default();
                 record.commitment_digest = Some(header.statement.commitment);
+                #[expect(clippy::expect_used, reason = "it follows `record_header`")]
                 let attempt =
                     find_attempt_mut(&mut ledger.banks, id).expect("it was just recorded");
                 attempt.status = AttemptStatus::Accepted {

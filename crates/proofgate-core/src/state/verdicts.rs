@@ -62,20 +62,20 @@ impl ClusterState {
         decisions: Decisions,
         changes: &mut Changes,
     ) {
-        let is_deciding = |round: &&Round| round.get_number() == number && round.is_deciding();
-        let Some(round) = self.round.as_ref().filter(is_deciding) else {
+        let is_deciding = |round: &&mut Round| round.get_number() == number && round.is_deciding();
+        let Some(round) = self.round.as_mut().filter(is_deciding) else {
             return;
         };
         let context = round.to_decision_context(&self.registry);
-        let verified = context
-            .verify_evidence(&decisions.evidence, |node| self.roster.is_revoked(node))
-            .expect("apply checks each command");
+        let is_revoked = |node| self.roster.is_revoked(node);
+        let Ok(verified) = context.verify_evidence(&decisions.evidence, is_revoked) else {
+            return;
+        };
         let decided = (decisions.submissions.iter().unique())
             .filter_map(|&id| Some((id, verified.decide(id, context.site_count)?)));
         let unverifiable =
             (decisions.unverifiable.iter()).map(|&id| (id, Err(Refusal::Unverifiable)));
         let outcomes = decided.chain(unverifiable).collect();
-        let round = self.round.as_mut().expect("the round is deciding");
         (round.ledger).decide(&round.announcement.statement, outcomes, decisions, changes);
     }
 
@@ -88,14 +88,15 @@ impl ClusterState {
         fold: Fold,
         changes: &mut Changes,
     ) {
-        let is_deciding = |round: &&Round| round.get_number() == number && round.is_deciding();
-        let Some(round) = self.round.as_ref().filter(is_deciding) else {
+        let is_deciding = |round: &&mut Round| round.get_number() == number && round.is_deciding();
+        let Some(round) = self.round.as_mut().filter(is_deciding) else {
             return;
         };
         let (ledger, context) = (&round.ledger, round.to_decision_context(&self.registry));
-        let verified = context
-            .verify_evidence(&decisions.evidence, |node| self.roster.is_revoked(node))
-            .expect("apply checks each command");
+        let is_revoked = |node| self.roster.is_revoked(node);
+        let Ok(verified) = context.verify_evidence(&decisions.evidence, is_revoked) else {
+            return;
+        };
         let is_acceptable = |&id: &SubmissionId| {
             (ledger.find_attempt(id)).is_some_and(|it| it.status == AttemptStatus::Pending)
                 && verified.decide(id, context.site_count) == Some(Ok(()))
@@ -111,7 +112,6 @@ impl ClusterState {
             return;
         }
         let outcomes = submissions.iter().map(|&id| (id, Ok(()))).collect();
-        let round = self.round.as_mut().expect("the round is deciding");
         (round.ledger).decide(&round.announcement.statement, outcomes, decisions, changes);
         round.record_fold(fold);
     }

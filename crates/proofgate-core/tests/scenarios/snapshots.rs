@@ -481,3 +481,35 @@ fn snapshot_holds_no_empty_batch() {
     let error = error.unwrap_err().to_string();
     assert!(error.contains("acceptances"), "{error}");
 }
+
+/// Returns a paused state whose round 1 is open although it has its signed certificate, and a header for that round.
+fn forge_open_certified_round() -> (Cluster, Submission) {
+    let mut cluster = Cluster::start();
+    cluster.operate(Operation::Pause).unwrap();
+    cluster.request_abort();
+    let (mut forged, submission) = (cluster.state.clone(), cluster.prepare_valid(0));
+    cluster.advance();
+    get_round(&mut forged).certificate = cluster.state.archive[0].certificate.clone();
+    get_round(&mut forged).phase = Phase::Open;
+    cluster.state = forged;
+    (cluster, submission)
+}
+
+#[test]
+fn phase_that_contradicts_the_certificate_is_refused() {
+    let (cluster, _) = forge_open_certified_round();
+    let own = Cluster::start().state;
+    let checked = cluster.state.check_snapshot(&create_consortium(3), &own);
+    assert!(checked.unwrap_err().to_string().contains("phase"));
+}
+
+/// Release 0.3 may have stored such a snapshot.
+#[test]
+fn header_for_an_archived_open_round_changes_nothing() {
+    let (mut cluster, submission) = forge_open_certified_round();
+    cluster.apply_to_round(RoundCommand::Deadline);
+    let archived = cluster.state.clone();
+    assert!(archived.round.is_none());
+    cluster.submit(&submission);
+    assert_eq!(cluster.state, archived);
+}

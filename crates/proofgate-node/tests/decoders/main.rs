@@ -2,6 +2,7 @@
 
 mod frozen;
 mod samples;
+mod snapshot_fields;
 mod targets;
 
 use std::{collections::BTreeSet, time::Duration};

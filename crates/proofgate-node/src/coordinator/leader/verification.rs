@@ -48,7 +48,7 @@ impl Leader {
                     ),
                 );
             }
-            (stored[cursor..].iter())
+            (stored.iter().skip(cursor))
                 .filter_map(|&id| self.find_unverified(round, id))
                 .for_each(|attempt| queue.1.push(attempt.id));
             if revoked.len() != revoked_count {
