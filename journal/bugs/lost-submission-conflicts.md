@@ -16,6 +16,7 @@
 | Derive the masks from the key | A bank could send two updates under one mask |
 | Derive them from the key and the update | It helps only if training repeats bit for bit, and a stolen key would confirm guesses of earlier updates |
 | Write into a file that exists already | Nothing makes that file's entry durable either, and processes that share the directory rely on the atomic creation |
+| Call `syncfs` instead | Its success proves nothing on a file system that does not implement syncs, and it waits for all other writes |
 | Send the header after the body | The deadline would then apply to the whole upload |
 | Refuse such file systems | That would cost every round |
 

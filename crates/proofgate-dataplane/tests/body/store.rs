@@ -239,3 +239,23 @@ async fn proofs_are_readable_while_they_are_copied() {
     let reopened = (node.store).open_round(fixture.context.clone(), Default::default);
     assert!(reopened.await.is_err());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_uploads_of_one_bank_get_at_most_its_limit_of_entries() {
+    let fixture = Fixture::new(1);
+    let bodies = &fixture.start_node(AMPLE_MEMORY_BYTES, None).await.bodies;
+    let (mut id, barrier) = (
+        get_id(&fixture.create_submission()),
+        &std::sync::Barrier::new(16),
+    );
+    std::thread::scope(|scope| {
+        for index in 0..16 {
+            id.digest.0[0] = index;
+            scope.spawn(move || {
+                barrier.wait();
+                bodies.try_add_entry(id, 3)
+            });
+        }
+    });
+    assert_eq!(bodies.count_entries(id.bank), 3);
+}

@@ -6,6 +6,7 @@ mod bank_polls;
 mod batches;
 mod disk_space;
 mod header_entry;
+mod heartbeat_limit;
 mod link_test;
 mod partial_sum;
 mod proof_queue;
@@ -35,8 +36,8 @@ pub(crate) use self::{
 };
 use self::{
     bank_polls::BankPolls, batches::Batches, disk_space::DiskSpace, header_entry::WaitingHeaders,
-    proof_queue::ProofQueue, replication::Partners, reports::SignedReports, transfers::Transfers,
-    unreachable::UnreachableNodes,
+    heartbeat_limit::limit_entries, proof_queue::ProofQueue, replication::Partners,
+    reports::SignedReports, transfers::Transfers, unreachable::UnreachableNodes,
 };
 use crate::{
     claim_client::ClaimClient,
@@ -171,10 +172,11 @@ impl Ingest {
             address: self.address.clone(),
             raft_id: self.replica.get().map(|replica| replica.get_raft_id()),
             upload_count: self.transfers.count_open(),
-            uploads,
+            uploads: limit_entries(uploads, |upload| upload.submission.bank),
             completed_upload_count: self.transfers.count_completed(),
             bank_polls: (self.replica.get()).map_or_else(Vec::new, |replica| {
-                self.bank_polls.list_polls(&replica.applied.read())
+                let polls = self.bank_polls.list_polls(&replica.applied.read());
+                limit_entries(polls, |poll| poll.submission.bank)
             }),
             is_backlogged: has_backlog || self.store.is_memory_exhausted(),
             copy_delays: self.partners.list_delays(),

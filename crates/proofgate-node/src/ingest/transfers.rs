@@ -111,8 +111,7 @@ impl Transfers {
     }
 }
 
-/// Keeps the furthest upload of each body, and as many bodies as a bank may have, so that banks cannot make a
-/// heartbeat exceed its limit.
+/// Keeps the furthest upload of each body, and as many bodies as a bank may have.
 fn select_uploads(mut uploads: Vec<UploadProgress>) -> Vec<UploadProgress> {
     uploads.sort_unstable_by_key(|it| (it.submission.bank, Reverse(it.received_bytes), it.idle_ms));
     let mut ids = HashSet::new();
