@@ -8,13 +8,14 @@
 
 **Fix:** After `load_into`, a hook counts the steps of the module's optimizer. The first rank that reads `training_seconds` after a step decides whether it is 0, by `compare_set` on one key in the store of the process group. Otherwise it is still the rank's own time.
 
-**Two regressions,** which a model tester found:
+**Regressions,** which model testers found:
 
 - The key contained `TORCHELASTIC_RESTART_COUNT`, which each node counts alone. After one node's restart, the ranks disagreed again. Now a rank's first read replaces a decision about a later step, which earlier workers have left.
 - A slow rank that trained alone continued to the fastest rank's count of steps, and the bank got `LateError`. Now a rank follows its own clock if the sequence numbers of its process groups show no collective call in its last step.
+- With accumulated gradients, a decision held until the next optimizer step, which took half of the margin. Now it holds only until the next collective call of all ranks (`check_gradient_accumulation`). Under `no_sync` it must still hold, because another rank may already wait in the reduction.
 
 **Rejected:** a collective call in the property would hang every program that reads it on rank 0 alone. The first fix, an `all_reduce` after each step, covered only sharded modules. Under DDP it would hang a program in which only rank 0 uses the package.
 
-**Cost:** one call to the store per step and rank. A loop without a `torch.optim` optimizer gets no agreement. A decision holds between accumulated batches, for at most half of the margin. Only gloo was tested.
+**Cost:** one call to the store per step and rank. A loop without a `torch.optim` optimizer gets no agreement. A decision holds for at most half of the margin. Only gloo was tested.
 
 **Test:** `test_ranks_load_submit_and_stop_alike` in `python/tests/test_ranks.py`. It expected the count of the shorter clock, and now expects that of the first reader, in both orders.

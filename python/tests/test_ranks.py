@@ -7,11 +7,13 @@ import sys
 from datetime import timedelta
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import peft
 import proofgate
 import torch
+from proofgate import _ranks
 from proofgate._tensors import decode_tensor
 from torch import nn
 from torch.distributed.fsdp import fully_shard
@@ -63,8 +65,20 @@ def await_other_rank():
     store.wait([f"barrier/{number}/{rank}" for rank in range(RANK_COUNT)])
 
 
-def count_training_steps(path, wrap_network, step_limit, is_first_reader=True, round_number=None):
-    """Run the guide's loop on a rank whose clock runs out after `step_limit` steps."""
+def count_training_steps(
+    path,
+    wrap_network,
+    step_limit,
+    is_first_reader=True,
+    round_number=None,
+    accumulation_count=1,
+    after_batch=lambda: None,
+    has_extra_read=True,
+):
+    """Run the guide's loop on a rank whose clock runs out after `step_limit` batches.
+
+    The optimizer takes one step per `accumulation_count` batches.
+    """
     model, step_count = proofgate.write_initial_model(path, create_layers(0)), 0
     round_number = round_number or next(ROUND_NUMBERS)
     native = SimpleNamespace(
@@ -96,20 +110,48 @@ def count_training_steps(path, wrap_network, step_limit, is_first_reader=True, r
     while read_seconds_in_order() > 0:
         network(ROWS).sum().backward()
         step_count += 1
-        optimizer.step()
+        if step_count % accumulation_count == 0:
+            optimizer.step()
         # One rank alone may read the time, load a reference and train another module.
-        if is_first_reader:
+        if is_first_reader and has_extra_read:
             assert training_round.training_seconds >= 0
             training_round.model.load_into(create_layers(2))
             torch.optim.SGD(PROBE.parameters(), 0.01).step()
+        after_batch()
     return step_count
 
 
-def check_end_of_training(rank, path):
+def check_end_of_training(rank, path, **options):
     for wrap_network in (fully_shard, DistributedDataParallel):
         for limits, first_rank in itertools.product([(3, 5), (0, 1)], range(RANK_COUNT)):
-            step_count = count_training_steps(path, wrap_network, limits[rank], rank == first_rank)
+            step_count = count_training_steps(
+                path, wrap_network, limits[rank], rank == first_rank, **options
+            )
             assert step_count == limits[first_rank]
+
+
+def check_gradient_accumulation(rank, path):
+    """The clocks run out between two optimizer steps, or at one."""
+    for wrap_network, limits, first_rank, after_batch in itertools.product(
+        (fully_shard, DistributedDataParallel),
+        [(5, 7), (4, 9)],
+        range(RANK_COUNT),
+        (lambda: None, torch.distributed.barrier),
+    ):
+        options = {"accumulation_count": 4, "after_batch": after_batch}
+        count = count_training_steps(
+            path, wrap_network, limits[rank], rank == first_rank, **options
+        )
+        assert count == limits[first_rank]
+
+
+def check_unequal_sequence_numbers(rank, path):
+    """Gloo counts `send` and `recv` too, so with three ranks the sequence numbers can differ."""
+    count_calls, offsets = _ranks._count_collective_calls, itertools.count(step=rank)
+    with mock.patch.object(
+        _ranks, "_count_collective_calls", lambda **options: count_calls(**options) + next(offsets)
+    ):
+        check_end_of_training(rank, path, has_extra_read=False)
 
 
 def check_restarted_ranks(rank, path):
@@ -159,6 +201,8 @@ if __name__ == "__main__":
     torch.distributed.init_process_group("gloo", store=store, **options)
     check_loading_and_submission(directory / str(rank))
     check_end_of_training(rank, directory / str(rank))
+    check_gradient_accumulation(rank, directory / str(rank))
+    check_unequal_sequence_numbers(rank, directory / str(rank))
     check_restarted_ranks(rank, directory / str(rank))
     check_independent_ranks(rank, directory / str(rank))
     check_rank_without_the_package(rank, directory / str(rank))
