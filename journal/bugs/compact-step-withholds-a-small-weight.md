@@ -11,3 +11,24 @@
 ## Open
 
 With `step_bits` set, and by default under version 2, such a weight is still withheld. `known_issue_compact_step_publishes_a_coefficient_far_below_its_neighbors` shows it.
+
+### Attempts
+
+A NumPy transcription of each rule ran on that task with 2,036 merchants, the default momentum and no clipping. Cells are the lowest ROC-AUC of rounds 6 to 18 over three seeds.
+
+| Rule | Needs a new encoding | Amounts in dollars | In cents |
+|---|---|--:|--:|
+| Exact step | | 0.870 | 0.870 |
+| 4 bits | | 0.665 | 0.665 |
+| 8 bits | | 0.208 | 0.666 |
+| 4 bits, with a unit 14 times finer in every second round | No | 0.182 | 0.640 |
+| 4 bits, with units of 1, 1/14 and 1/196 in turn | No | 0.174 | 0.472 |
+| 4 bits, with an exact step in every fourth round | No | 0.174 | 0.173 |
+| 4-bit codes for powers of 4 | Yes | 0.863 | 0.179 |
+| 4 bits, and an exact value wherever the error exceeds a quarter of the weight | Yes | 0.867 | 0.867 |
+
+- Every rule that fits the encoding only delays the weight. Banks send the same correction in each round, so the remainder overshoots, and momentum then reverses the coefficient's sign.
+- A logarithmic code only moves the limit.
+- The last rule works, but sends 17% to 65% of the coordinates whole. With a bitmap, that is 11 to 26 bits per coordinate, where the exact step has 20.
+
+None was built.
