@@ -10,6 +10,8 @@
 
 **Rejected:** treating every non-trainable variable as state would let banks change constants. A trial forward pass needs inputs, which a subclassed model does not declare.
 
-**Still open:** an assignment in a callback, or in a function of another module, is not seen when the model is written. `submit` warns once such a variable has changed, and names the remedies: a name that starts with `running_`, or `skip`. `test_known_issue_a_variable_that_a_callback_assigns_is_submitted` shows it.
+**Assignments elsewhere,** as in a callback, cannot be seen when the model is written. `submit` refuses such a variable once it has changed, in the model or in its list of weights, and names the remedies: a name that starts with `running_`, or `skip`. At first it only warned, and not for a list.
 
-**Test:** `test_a_variable_that_its_layer_assigns_is_submitted` in `python/tests/test_keras.py`.
+**Cost:** A callback that sets the variable anew in every round, such as a schedule, needs `skip` too. A Flower client sends bare arrays, which are not checked.
+
+**Tests:** `test_a_variable_that_its_layer_assigns_is_submitted` and `test_a_frozen_variable_that_a_callback_assigns_is_refused_unless_skipped` in `python/tests/test_keras.py`.

@@ -10,6 +10,8 @@
 
 **Failed attempt:** every such pair was local. A model tester's frozen input scaler then kept an optimizer's changes in a dict, and the noise of `LocalDpMod` in a Flower client, which diverged.
 
-**Cost:** The excluded statistics of an NNX `BatchNorm` with `use_scale=False` have a scaler's names, so a bank keeps them only with `skip`. A second dict whose initial statistics are neither 0, 1 nor those of the first keeps them.
+**Without a scale,** the excluded statistics of an NNX `BatchNorm` have a scaler's names, and are frozen. `submit` refuses them once they have changed, and names `skip`, which keeps them. A pair with fitted values and without a `bias` remains a scaler, whose changes are ignored as in 0.3.
 
-**Tests:** `test_a_tree_keeps_its_excluded_statistics` in `python/tests/test_equivalence.py`, `test_no_tree_keeps_excluded_statistics_that_a_replacement_changes`, `test_a_frozen_scaler_in_a_tree_is_loaded_every_time` and `excluded_mean_and_variance_are_local_only_in_a_batch_normalization`.
+**Cost:** A second dict whose initial statistics are neither 0, 1 nor those of the first keeps them.
+
+**Tests:** `test_a_tree_keeps_its_excluded_statistics` in `python/tests/test_equivalence.py`, `test_no_tree_keeps_excluded_statistics_that_a_replacement_changes`, `test_changed_statistics_without_a_scale_are_refused_unless_skipped`, `test_a_frozen_scaler_in_a_tree_is_loaded_every_time` and `excluded_mean_and_variance_are_local_only_in_a_batch_normalization`.

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from proofgate._base_statistics import reset_base_statistics
 from proofgate._checkpoints import Conversion, find_conversion
+from proofgate._constants import list_batch_norm_statistics
 from proofgate._kept import LoadHistory, Origin, TreeHistory
 from proofgate._keras import is_keras_model
 from proofgate._matching import Matcher
@@ -54,6 +55,8 @@ class Load:
     """The names in the model that have no counterpart, or a quantized or offloaded one."""
     narrow_dtypes: dict[str, str]
     """The names in the model whose values were rounded to "BF16" or "F16"."""
+    constant_names: set[str]
+    """The names in the model whose counterpart may be state, even if their role is frozen."""
     is_trainable: bool
     later_loads: list["Load"] = field(default_factory=list)
     """The later loads into a submodule or a wrapper, if either of the two has skipped a name.
@@ -163,6 +166,7 @@ def load_model(
 
     untrainable_names = matches.keys() & (source.quantized_names | source.offloaded.keys())
     dtypes = {name: get_narrow_dtype(source.tensors[each]) for each, name in loaded.items()}
+    constants = list_batch_norm_statistics(matcher, matches) if is_tree else source.constant_names
     load = Load(
         next(_load_indices),
         model_hash,
@@ -178,6 +182,7 @@ def load_model(
         unloaded_names={name for name in model_only if matches_pattern(name, skip)},
         absent_names=model_only | {matches[name] for name in untrainable_names},
         narrow_dtypes={name: dtype for name, dtype in dtypes.items() if dtype},
+        constant_names={loaded[name] for name in constants & loaded.keys()},
         is_trainable=bool(own_source.parameter_names) or not own_source.frozen_names,
     )
     _record_later_load(load, module)

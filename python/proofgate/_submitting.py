@@ -4,15 +4,14 @@ import logging
 from collections.abc import Sequence
 from typing import Any
 
-import numpy as np
-
+from proofgate._constants import check_constants
 from proofgate._loading import Load, find_module_loads
 from proofgate._matching import Matcher, is_counter, list_tied_names
 from proofgate._names import format_names, match_names
 from proofgate._precision import restore_training_dtypes
 from proofgate._sources import Source, list_positions, read_source
 from proofgate._storage import is_meta_tensor
-from proofgate._tensors import EncodedTensor, Weights, encode_tensors, is_float
+from proofgate._tensors import EncodedTensor, Weights, encode_tensors
 from proofgate.errors import InvalidTensorError
 
 _logger = logging.getLogger("proofgate")
@@ -85,7 +84,9 @@ def encode_trained(
             "the running statistics %s were not submitted, and count as unchanged",
             format_names(statistics),
         )
-    _report_changed_constants(matcher, source, matches, skipped_names)
+    constant_names = {matches[name] for name in source.constant_names & matches.keys()}
+    constant_names.update(*(load.constant_names for load in loads))
+    check_constants(matcher, source, matches, constant_names - skipped_names)
     # An unknown name may be tied to a frozen tensor, which only their values can show.
     if tensors.keys() <= matcher.names.keys():
         tensors = {
@@ -96,25 +97,6 @@ def encode_trained(
         lambda name: matcher.copy_array(name) if name in matcher.names else None,
         loads[0].narrow_dtypes if len(loads) == 1 else {},
     )
-
-
-def _report_changed_constants(
-    matcher: Matcher, source: Source, matches: dict[str, str], skipped_names: set[str]
-) -> None:
-    changed_names = [
-        local_name
-        for local_name in sorted(source.constant_names & matches.keys())
-        if (name := matches[local_name]) not in skipped_names and matcher.get_role(name) == "frozen"
-        if is_float(array := source.tensors[local_name])
-        if not np.array_equal(array, matcher.copy_array(name).astype(array.dtype), equal_nan=True)
-    ]
-    if changed_names:
-        _logger.warning(
-            "the non-trainable variables %s have changed, but the model has them as frozen, so"
-            " load_into resets them; to average one, the operator starts its name with running_,"
-            " and to keep your own, pass it as skip",
-            format_names(changed_names),
-        )
 
 
 def _select_loads(own_loads: Sequence[Load], source: Source) -> list[Load]:

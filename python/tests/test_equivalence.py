@@ -515,6 +515,50 @@ def test_a_frozen_scaler_in_a_tree_is_loaded_every_time(write_model):
         assert tree["scaler"]["mean"][0] == 5
 
 
+@pytest.mark.parametrize("has_bias", [False, True])
+@pytest.mark.parametrize("dtype", ["f2", "f4", "f8"])
+def test_changed_statistics_without_a_scale_are_refused_unless_skipped(
+    write_model, has_bias, dtype
+):
+    def create_layer_tree(value, dtype):
+        layer = {"mean": np.full(2, value, dtype), "var": np.full(2, value + 1, dtype)}
+        bias = {"bias": np.zeros(2, "f4")} if has_bias else {}
+        return {"kernel": np.ones((2, 2), "f4"), "norm": layer | bias}
+
+    initial = create_layer_tree(0.1 * has_bias, "f4")
+    model = write_model(initial, ["*.mean", "*.var"])
+    model.load_into(tree := create_layer_tree(1, dtype))
+    widened = tree | {"norm": {key: array.astype("f8") for key, array in tree["norm"].items()}}
+    assert len(model._encode_trained(widened)) == 1 + has_bias
+    tree.update(trained := create_layer_tree(50, dtype))
+    for weights in (tree, trained):
+        with pytest.raises(proofgate.InvalidTensorError, match="norm.mean.*frozen.*skip"):
+            model._encode_trained(weights)
+    model.load_into(tree, skip=["*.mean", "*.var"])
+    assert tree["norm"]["mean"][0] == 50
+    for weights in (tree, trained):
+        assert len(model._encode_trained(weights)) == 1 + has_bias
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        ("scaler.mean", "scaler.var"),
+        ("a.mean", "a.std"),
+        ("a.mean", "b.var"),
+        ("params.a.mean", "params.a.var"),
+        ("mean", "var"),
+    ],
+)
+def test_changes_of_frozen_tensors_outside_a_normalization_layer_are_ignored(write_model, names):
+    tree = {name: np.ones(2, "f4") for name in (*names, "kernel")}
+    tree[names[0]] *= 5 * ("scaler" in names[0])
+    model = write_model(tree, names)
+    model.load_into(tree)
+    tree.update({name: array + 1 for name, array in tree.items()})
+    assert [tensor[0] for tensor in model._encode_trained(tree)] == ["kernel"]
+
+
 def test_a_trained_parameter_with_the_name_of_an_excluded_statistic_is_reset(write_model):
     network = nn.ParameterDict({name: torch.ones(2) for name in ("mean", "var", "scale")})
     model = write_model(network, ["mean", "var"])

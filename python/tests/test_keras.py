@@ -207,24 +207,28 @@ def test_a_layer_that_only_the_bank_has_can_be_skipped(write_model):
     np.testing.assert_equal(submitted, dict(model))
 
 
-@pytest.mark.parametrize(("name", "warning_count"), [("factor", 1), ("running_factor", 0)])
-def test_a_variable_that_a_callback_assigns_gets_a_warning(
-    write_model, caplog, name, warning_count
-):
-    network = create_model(layer := Projection((4,), name, is_parameter=False))
+@pytest.mark.parametrize("is_list", [False, True])
+def test_a_frozen_variable_that_a_callback_assigns_is_refused_unless_skipped(write_model, is_list):
+    def encode_weights():
+        return model._encode_trained(network.get_weights() if is_list else network)
+
+    network = create_model(layer := Projection((4,), "factor", is_parameter=False))
     model = write_model(network)
     model.load_into(network)
-    model._encode_trained(network)
+    assert len(encode_weights()) == 2
     increment_variable(layer.factor)
-    assert len(model._encode_trained(network)) == 3 - warning_count
-    assert sum("load_into resets them" in each for each in caplog.messages) == warning_count
+    with pytest.raises(proofgate.InvalidTensorError, match="factor.*frozen.*skip.*running_"):
+        encode_weights()
+    expected = layer.factor.numpy().copy()
+    model.load_into(network, skip="*/factor")
+    np.testing.assert_equal(layer.factor.numpy(), expected)
+    assert len(encode_weights()) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a layer's code is inspected")
-def test_known_issue_a_variable_that_a_callback_assigns_is_submitted(write_model):
-    network = create_model(layer := Projection((4,), "factor", is_parameter=False))
+def test_a_running_variable_that_a_callback_assigns_is_submitted(write_model):
+    network = create_model(layer := Projection((4,), "running_factor", is_parameter=False))
     model = write_model(network)
     model.load_into(network)
     increment_variable(layer.factor)
     submitted = {tensor[0]: decode_tensor(*tensor) for tensor in model._encode_trained(network)}
-    np.testing.assert_equal(submitted.get(next(iter(model))), layer.factor.numpy())
+    np.testing.assert_equal(submitted[next(iter(model))], layer.factor.numpy())

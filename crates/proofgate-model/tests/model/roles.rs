@@ -176,19 +176,6 @@ fn excluded_mean_and_variance_are_local_only_in_a_batch_normalization() {
     }
 }
 
-/// These are also the names of an input scaler beside a bias.
-#[test]
-#[should_panic(expected = "known issue: statistics without a scale are frozen")]
-fn known_issue_excluded_statistics_without_a_scale_are_local() {
-    let tensors = ["a.mean", "a.var", "a.bias"].map(|name| create_vector(name, &[1.0]));
-    let model = Model::from_tensors(&tensors, &["a.mean".into(), "a.var".into()]).unwrap();
-    assert_eq!(
-        model.get_role("a.mean").unwrap(),
-        TensorRole::Local,
-        "known issue: statistics without a scale are frozen"
-    );
-}
-
 #[test]
 fn excluded_counters_and_statistics_are_local_and_the_rest_is_frozen() {
     let tensors = [

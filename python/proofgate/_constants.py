@@ -1,0 +1,70 @@
+"""Refuses a submission in which a frozen tensor turns out to be state, which each load resets.
+
+Neither Keras nor a nested dict marks the tensors that change without gradient descent.
+"""
+
+from collections.abc import Collection, Mapping
+from typing import Any
+
+import numpy as np
+
+from proofgate._matching import Matcher
+from proofgate._names import format_names
+from proofgate._precision import round_array
+from proofgate._sources import Source
+from proofgate._tensors import decode_tensor, encode_initial_tensors, is_float
+from proofgate.errors import InvalidTensorError
+
+_BATCH_NORM_VARIABLES = {"mean", "var", "scale", "bias"}
+
+
+def list_batch_norm_statistics(matcher: Matcher, matches: Mapping[str, str]) -> set[str]:
+    """Return the local names of `mean` and `var` in each layer with the form of NNX's `BatchNorm`.
+
+    A pair with fitted values in the model and without a `bias` is an input scaler.
+    """
+    layers: dict[tuple[str, ...], dict[str, str]] = {}
+    for local_name in matches:
+        *scope, variable = local_name.replace("/", ".").removesuffix(".value").split(".")
+        layers.setdefault(tuple(scope), {})[variable] = local_name
+    names = set()
+    for path, layer in layers.items():
+        if "params" in path or not {"mean", "var"} <= layer.keys() <= _BATCH_NORM_VARIABLES:
+            continue
+        mean, variance = (matcher.copy_array(matches[layer[key]]) for key in ("mean", "var"))
+        if "bias" in layer or ((mean == 0).all() and (variance == 1).all()):
+            names |= {layer["mean"], layer["var"]}
+    return names
+
+
+def check_constants(
+    matcher: Matcher, source: Source, matches: Mapping[str, str], constant_names: Collection[str]
+) -> None:
+    """Fail if `source` has changed a frozen float tensor among the model's `constant_names`."""
+    if changed_names := sorted(
+        name
+        for local_name, name in matches.items()
+        if name in constant_names and matcher.get_role(name) == "frozen"
+        if _has_changed(matcher, name, source.tensors[local_name])
+    ):
+        raise InvalidTensorError(
+            f"training has changed {format_names(changed_names)}, which the model has as frozen, so"
+            " load_into would reset them in every round. To keep your own values, pass these names"
+            " to load_into as skip. To have them averaged, the operator does not exclude them, and"
+            " starts the name of a Keras variable with running_. If they are constants, keep them"
+            " out of the optimizer"
+        )
+
+
+def _has_changed(matcher: Matcher, name: str, tensor: Any) -> bool:
+    """Rounding to a narrower dtype is no change."""
+    if not is_float(tensor):
+        return False
+    values = decode_tensor(*encode_initial_tensors({name: tensor})[0])
+    if np.array_equal(values, published := matcher.copy_array(name), equal_nan=True):
+        return False
+    if np.iscomplexobj(published):
+        return True
+    with np.errstate(over="ignore"):
+        rounded = [published.astype("f4"), *(round_array(published, it) for it in ("BF16", "F16"))]
+    return not any(np.array_equal(values, it, equal_nan=True) for it in rounded)
