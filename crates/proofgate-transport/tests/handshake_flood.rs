@@ -7,6 +7,7 @@ mod fixture;
 use std::{net::Ipv4Addr, time::Duration};
 
 use fixture::*;
+use futures::future::select_all;
 use rlimit::Resource;
 use tokio::{
     io::AsyncReadExt,
@@ -20,8 +21,9 @@ const FILE_LIMIT: u64 = 512;
 
 static FILE_LIMIT_LOCK: Mutex<()> = Mutex::const_new(());
 
-/// Returns whether the first of 140 stalled sockets from `address_count` loopback addresses is closed within 2 s.
-async fn is_flood_closed_early(address_count: u8, max_attempt_count: usize) -> bool {
+/// Opens 140 stalled sockets from `address_count` loopback addresses, and returns whether one of the first
+/// `watched_count` is closed within 2 s.
+async fn is_flood_closed_early(address_count: u8, watched_count: usize) -> bool {
     let _exclusive = FILE_LIMIT_LOCK.lock().await;
     let (soft_limit, hard_limit) = Resource::NOFILE.get().unwrap();
     Resource::NOFILE.set(FILE_LIMIT, hard_limit).unwrap();
@@ -29,7 +31,7 @@ async fn is_flood_closed_early(address_count: u8, max_attempt_count: usize) -> b
     Resource::NOFILE.set(soft_limit, hard_limit).unwrap();
     let mut is_early = false;
     // The usual timeout is 2 s, so one shorter attempt shows the rule however loaded the machine is.
-    for _ in 0..max_attempt_count {
+    for _ in 0..10 {
         let (start, mut sockets) = (Instant::now(), Vec::new());
         for index in 0..140 {
             let socket = TcpSocket::new_v4().unwrap();
@@ -38,7 +40,8 @@ async fn is_flood_closed_early(address_count: u8, max_attempt_count: usize) -> b
             let address = server.endpoint.address.parse().unwrap();
             sockets.push(socket.connect(address).await.unwrap());
         }
-        sockets[0].read_u8().await.unwrap_err();
+        let reads = (sockets[..watched_count].iter_mut()).map(|socket| Box::pin(socket.read_u8()));
+        select_all(reads).await.0.unwrap_err();
         is_early = start.elapsed() < Duration::from_secs(2);
         if is_early {
             break;
@@ -53,7 +56,16 @@ async fn is_flood_closed_early(address_count: u8, max_attempt_count: usize) -> b
 
 #[tokio::test]
 async fn stalled_handshakes_of_one_address_are_closed_before_the_usual_timeout() {
-    assert!(is_flood_closed_early(1, 10).await);
+    assert!(is_flood_closed_early(1, 1).await);
+}
+
+/// At most 64 of the 128 admitted handshakes may take 2 s.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn stalled_handshakes_of_many_addresses_are_closed_early() {
+    for address_count in [35, 140] {
+        assert!(is_flood_closed_early(address_count, 65).await);
+    }
 }
 
 /// The client frees a slot every 50 ms, for as long as the timeout of a table that is not saturated.

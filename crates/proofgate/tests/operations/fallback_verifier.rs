@@ -9,7 +9,8 @@ use proofgate_model::Model;
 
 use crate::support::cluster::{TestCluster, create_long_settings, submit_update};
 
-const LARGE_DIMENSION: usize = 100_000;
+/// Gives rows of over 2,048 columns, whose generators are derived in threads.
+const LARGE_DIMENSION: usize = 300_000;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_fallback_verifier_decides_rounds_without_the_right_to_open_a_file() {
