@@ -98,3 +98,30 @@ A model reviewer read the changed tests, and found these weaker. It did not see 
 | `folds.rs`, `lost_bodies.rs` | No test on processes expected `DataLost` | One does, for a round that 0.3 has begun |
 
 `byzantine_leader.rs` keeps its assertions. It gives the signers every attestation and no order record, so it tests neither.
+
+## A fifth check, from `1d2f687` to `4785eac`
+
+A model reviewer that had written none of these changes compared the restored tests with those of `14a659d` too.
+
+| Test | Verdict |
+|---|---|
+| `hostile_load.rs`, the restored test | As strict as at `14a659d`: the same calls every 20 ms, 180 s and 500 MB |
+| The same file, with capped memory | Its timeout fell from 270 s to 180 s. It no longer bounds the pause of the body window more tightly than that; only the scenarios of `proofgate-core` do |
+| `handshake_flood.rs`, one address | As strict as at `14a659d` |
+| The same file, slots that become free | One attempt and the first socket, but 10 s instead of 2 s. That is still below the timeout of the bug |
+| The same file, many addresses | **Deleted, and restored** by this reviewer. It fails if every handshake may take 2 s |
+| `bank_paths.rs`, the black hole | As strict as the known issue that it replaced: the receipt within 10 s |
+| `lost_bodies.rs` | Stricter: it expects exactly `DataLost { lost_count: 1 }`, and a next round |
+| `history_survives_quick_replacements` | Rewritten with a failpoint, since it passed without its fix. It has one round instead of 150, so no longer covers a history of several batches |
+| `outages.rs`, `simulate.rs`: banks that reach no coordinator | Deleted with their mechanism. **A weaker promise**, with a known issue |
+| `roles.rs`, `test_a_tree_keeps_its_excluded_statistics` | The layer now has a scale. **A weaker promise**, with a known issue, in exchange for frozen scalers |
+| `test_ranks.py`, `test_base_statistics.py`, the rest of `test_equivalence.py` | As strict or stricter: the same assertions, a barrier that is no collective call, and new cases |
+| `repeated_submit.rs` | Required: a dangling link is now written through. A cycle must still fail |
+
+Three fixes had tests that nobody had seen fail. With each fix reverted:
+
+| Reverted | Result |
+|---|---|
+| The audit of an export's earlier rounds under their own `class_floor` | `sizes_weight_the_model_but_not_the_report` fails with "class_floor of the round is 2" |
+| An attestation without the model that an order replaces | `rollback_ends_the_wait_for_a_model_that_cannot_be_attested` times out at the rollback |
+| The call to a failed holder that has a lead | Both unit tests of [an outage of the majority](bugs/short-outages-repeat-uploads.md) fail |

@@ -58,7 +58,8 @@ A node that starts sends no heartbeat until it reaches a majority of the committ
 ## A further review
 
 A model reviewer that had seen none of the code read the eviction, the signer's rules, the snapshot checks and the operator's client at `3253720`. It found no fault in the fixes above, and three more.
-Each was reproduced in the simulation, and none on real processes. Nobody has reviewed the two fixes.
+Each was reproduced in the simulation, and none on real processes. Another model reviewer read the two fixes (ff38bec) at 4785eac, and found no fault. If an honest member leads by over 16 epochs, the bounded epoch is too low, but
+only stalls that attempt: a signer freezes for no epoch at or below its own, and each attempt raises those of the others.
 
 | Finding | State |
 |---|---|

@@ -76,6 +76,9 @@ repeated within seconds, although its safety needs a round between two calls. Th
 
 ## Review of changes
 
+**The three fixes above** were read at 4785eac by a model reviewer that had not written them. It found no broken promise, and two limits. A bank whose only reachable coordinator is the preferred one, and whose
+connection to it dies after the last ping, gets no new one at the broadcast time. And while the current model or sum is lost everywhere, which raises an alarm, no earlier blob is repaired.
+
 **The silence limit** (ed8256f, 028a442). The three promises to a bank held: no silence run reported an on-time bank as `body_missing`. The changed scenarios assert exact waits under the new rule. Of 10 deliberate defects in `body_wait.rs`, they
 detected 8. The other two only lengthen the wait, and one of them now has a test. The relation with `SMALL_BODY_STATUS_TIMEOUT` is no longer asserted; the polls replace it, and stutters of up to 3 s found no gap.
 

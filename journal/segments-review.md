@@ -2,7 +2,7 @@
 
 **This is a review by a language model that did not write the changes. It is not an outside audit.**
 
-Reviewed: `crates/proofgate-proof` and `docs/protocol.md` at 81f0d51, for the changes since [the review of the lookup argument](lookup-review.md) at ee91089. Later commits are not covered.
+Reviewed: `crates/proofgate-proof` and `docs/protocol.md` at 81f0d51, for the changes since [the review of the lookup argument](lookup-review.md) at ee91089. The crate is unchanged up to 4785eac.
 
 Result: no update outside its bounds passed, no honest update was refused, and no malformed submission caused a panic. The findings concern tests only.
 
@@ -39,5 +39,5 @@ The crate's 107 tests pass; the ignored one was not run. The random rounds have 
 ## Findings
 
 1. **No test derives generators in threads under the fallback verifier's system call filter.** Threads start above 2,048 columns, and the 100,000 parameters of `fallback_verifier.rs` give exactly 2,048.
-   By reading, the filter allows threads. 300,000 parameters would cover it.
+   That test now has 300,000 parameters, and passes.
 2. **The crate's random rounds have one segment, the new layout and under 2^15 coordinates.** Wider rows are tested at a few fixed sizes. The experiments above found no fault there.
