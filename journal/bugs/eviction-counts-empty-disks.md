@@ -5,7 +5,8 @@
 - **Cause:** Only the log held orders, and a member with an empty log counted as a witness that no later order exists. The same happened to a member whose commit index was not synced.
 - **Fix:** Each coordinator keeps the operators' chain in `order-record`, in its identity directory. It writes the file when it applies an order, and before it confirms one, signs or asks for a vote. Its transcript has that chain if the log lacks a part of it. The members that confirm an order and those that report in an eviction are both majorities, so one member is in both, however many data directories are lost.
 - **Without the file:** Release 0.3 has none, and a damaged one counts as none. A member that also has no log is then no witness. If a majority may have confirmed an order that no witness holds, the eviction fails before it changes anything. `--accept-lost-orders` completes it with a pause, so a hacked site gains nothing from the refusal, and no round opens before the operator has repeated the order.
-- **Still open:** A lying leader can send such a member an old snapshot, from which it writes a new record and counts as a witness again. It cannot tell that from an honest rejoin without asking a majority itself, which was not built (`known_issue_stale_snapshot_makes_an_empty_member_a_witness`).
+- **Still open:** A lying leader can send such a member an old snapshot, from which it writes a new record and counts as a witness again. No honest member then has the order, so only the warning is at stake (`known_issue_stale_snapshot_makes_an_empty_member_a_witness`).
+- **Why that needs a new message:** The member's files equal those after an honest rejoin in a cluster without the order, so no local rule and no rule of the driver separates the two. It would have to ask every other member for its head, and whether that one is a witness. Only operators may ask that. Never trusting a refilled log would need a third state in the record and in `MemberState`, beside "has a record" and "has only a log".
 - **Rejected:** Only counting empty disks as unknown. It loses the order all the same, and with three coordinators it would refuse every eviction after one lost disk. Reading the uncommitted end of a log would replay entries with which a leader can crash its followers. The head alone in `signer-record` detects the loss, but cannot repair it.
 - **Tests:** `confirmed_orders` on real processes, and `eviction::orders` in the simulation. The sweep's invariant `orders_survive` now also covers the orders that are confirmed only together with the evicted leader.
 - **Cost:** One file write with two syncs per order and coordinator. The file has the whole chain. A coordinator that cannot write it confirms no order and signs nothing, as with `signer-record`.

@@ -8,4 +8,5 @@
 - **Rejected:** 32 batches at once within the exchange's 2 s. On a slow link all would time out at every attempt.
 - **Tests:** `history_survives_quick_replacements`, `history_survives_quickly_replaced_disks`. A first version raced 150 rounds against the exchange, and passed without the fix; these stop the exchange.
 - **Cost:** A join also waits for up to 64 MiB from each member.
-- **Still open:** Readiness covers the copy in memory, which is saved with two syncs per round. A model tester replaced all three disks in turn and then stopped every coordinator; two kept 188 of 406 rounds. Readiness would have to await `save_records`. That was not built. `known_issue_new_disk_is_ready_only_with_a_saved_history` shows the bug.
+- **An unsaved copy:** A model tester replaced all three disks in turn and then stopped every coordinator; two kept 188 of 406 rounds. Readiness covered only the copy in memory. It now waits until that is written, and so does a newcomer's report (`new_disk_votes_at_once_and_is_ready_only_with_a_saved_history`, `newcomer_joins_only_with_a_saved_history`). That costs two syncs per round. The vote of a new disk does not wait, since a second lost disk would meanwhile stop the cluster. A failed write raises `disk_error` and ends the wait.
+- **A replaying member:** The same tester saw `/readyz` at 200 with 234 of 260 rounds. The gap was measured against the member's own last round, and now against the leader's (`member_is_not_ready_while_it_replays_missed_rounds`).

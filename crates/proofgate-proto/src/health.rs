@@ -96,7 +96,7 @@ fn describe_stall(status: &ClusterStatus, silence_ms: u64) -> String {
             "this one has no log, and so does not know which of them vote".into()
         }
         false if voter_count < majority => format!(
-            "only {voter_count} have the disk that votes, and rounds stall without {majority}. If those disks are lost, restore the cluster from an export"
+            "only {voter_count} have the disk that votes, and rounds stall without {majority}. If those disks are lost, restart the cluster as docs/membership.md describes, or restore it from an export"
         ),
         false => "rounds stall until they elect one".into(),
     };

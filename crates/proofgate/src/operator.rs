@@ -489,9 +489,14 @@ fn print_roster(roster: &Roster, sizes: Option<&BankSizes>, json: bool) -> anyho
             Some((None, weight)) => format!(", no size, weight {weight}"),
             None => String::new(),
         };
+        // No order names the round, so the state after an eviction has 0.
+        let first_round = match enrollment.first_round {
+            0 => String::new(),
+            round => format!(" from round {round}"),
+        };
         format!(
-            "enrolled bank-{bank} with key {} from round {}{size}",
-            enrollment.key, enrollment.first_round
+            "enrolled bank-{bank} with key {}{first_round}{size}",
+            enrollment.key
         )
     });
     banks

@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use ed25519_dalek::Signature;
 
-use super::{Ledger, Phase, Vote, changes::Changes, cluster_state::ClusterState, subject::Subject};
+use super::{
+    Command, Ledger, Phase, Vote, changes::Changes, cluster_state::ClusterState, subject::Subject,
+};
 use crate::{
     Acceptance, AcceptanceBatch, CoordinatorId, Digest, Endorsed, Statement, Violation,
     signed::verify_signature_once,
@@ -123,6 +125,29 @@ impl ClusterState {
         let verified =
             verify_signature_once::<AcceptanceBatch>(digest, member.signing_key, signature);
         verified.map_or(Err(violation), |()| Ok(true))
+    }
+
+    /// Adds the signatures on batches of the current round from `commands`, which need not be committed. Nothing
+    /// else in them takes effect. It stops at an invalid signature, since a lying leader can log millions.
+    pub fn add_batch_signatures<'a>(&mut self, commands: impl IntoIterator<Item = &'a Command>) {
+        for command in commands {
+            let &Command::Endorse {
+                coordinator,
+                ref signatures,
+            } = command
+            else {
+                continue;
+            };
+            for signed in signatures
+                .iter()
+                .filter(|it| matches!(it.0, Subject::Batch(..)))
+            {
+                if self.check_signature(coordinator, signed).is_err() {
+                    return;
+                }
+                self.endorse(coordinator, *signed, &mut Changes::default());
+            }
+        }
     }
 
     pub(super) fn endorse(

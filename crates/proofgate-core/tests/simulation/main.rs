@@ -4,7 +4,7 @@
 //! The module `signers` runs the real signers, also against an adversary.
 //!
 //! `PROOFGATE_SIMULATION_SEED=17` runs one seed and prints its log.
-//! `PROOFGATE_SIMULATION_SEED_COUNT` sets the number of seeds.
+//! `PROOFGATE_SIMULATION_SEED_COUNT` sets the number of seeds, and `PROOFGATE_SIMULATION_FIRST_SEED` the first.
 
 mod answers;
 mod banks;

@@ -60,16 +60,18 @@ pub fn check_seeds<E: IntoIterator<Item = String>>(
     }
     let seed_count = read_variable("PROOFGATE_SIMULATION_SEED_COUNT").unwrap_or(default_seed_count);
     let seed_counts = Mutex::new(BTreeMap::<String, u64>::new());
-    let failure = find_failing_seed(seed_count, |seed| {
-        for event in run_seed(seed, false) {
+    let first_seed = read_variable("PROOFGATE_SIMULATION_FIRST_SEED").unwrap_or(0);
+    let failure = find_failing_seed(seed_count, |offset| {
+        for event in run_seed(first_seed + offset, false) {
             *seed_counts.lock().unwrap().entry(event).or_default() += 1;
         }
     });
-    if let Some((seed, message)) = failure {
+    if let Some((offset, message)) = failure {
+        let seed = first_seed + offset;
         panic!("{message}\nreproduce with PROOFGATE_SIMULATION_SEED={seed}");
     }
     let seed_counts = seed_counts.into_inner().unwrap();
-    println!("{seed_count} seeds. Seeds per event: {seed_counts:#?}");
+    println!("{seed_count} seeds from {first_seed}. Seeds per event: {seed_counts:#?}");
     let missing: Vec<_> = required_events
         .iter()
         .filter(|&&event| !seed_counts.contains_key(event))

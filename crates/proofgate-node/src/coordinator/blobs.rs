@@ -1,7 +1,12 @@
 //! Models, optimizer states, sums and audit data: stored under their hash, and copied between
 //! coordinators on demand.
 
-use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    convert::Infallible,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -11,7 +16,7 @@ use proofgate_core::{
     state::{ModelChange, Operation, Order},
     timeouts::compute_blob_store_timeout,
 };
-use proofgate_dataplane::blob::{BlobCache, ChunkedBlob, StreamLoad, download_blob};
+use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad, download_blob};
 use proofgate_proto::{MAX_BLOB_BYTES, blob::ReadBlob};
 use proofgate_transport::{DownloadChunks, Endpoint, Peer, Status, call_hedged};
 use tokio::{
@@ -313,20 +318,44 @@ impl BlobStore {
                 self.write_blob(blob, self.get_blob(blob).await?).await?;
             }
         }
+        let mut failed_sources = BTreeSet::new();
         for blob in retained
             .into_iter()
             .filter(|blob| !self.files.has_blob(blob.hash))
         {
             // Earlier models do not enter the cache, so only one is in memory at a time.
             let stored = match self.cache.get(blob) {
-                Some(cached) => Ok(cached),
-                None => self.download_blob(blob, self.list_holders()).await,
+                Some(cached) => Some(cached),
+                None => self.download_retained_blob(blob, &mut failed_sources).await,
             };
-            if let Ok(stored) = stored {
+            if let Some(stored) = stored {
                 self.write_blob(blob, stored.as_bytes().clone()).await?;
             }
         }
         Ok(())
+    }
+
+    /// Skips the `failed_sources` of earlier calls while the leader does not hear from them either. A silent member
+    /// would otherwise cost a timeout for each blob that no other member has.
+    async fn download_retained_blob(
+        &self,
+        blob: BlobRef,
+        failed_sources: &mut BTreeSet<Principal>,
+    ) -> Option<ChunkedBlob> {
+        let (view, mut sources) = (
+            &self.leader_connection.get_state().view,
+            self.list_holders(),
+        );
+        failed_sources.retain(|&source| view.find_live_ingest(source).is_none());
+        sources.retain(|source| !failed_sources.contains(&source.principal));
+        view.sort_live_first(&mut sources);
+        let download = BlobDownload::new(&self.node.client, blob).ok()?;
+        if download.fetch_chunks(&sources, None).await.is_ok() {
+            return Some(download.into_blob());
+        }
+        let asked = sources.iter().map(|source| source.principal);
+        failed_sources.extend(asked.filter(|&source| !download.is_lacked_by(source)));
+        None
     }
 
     pub async fn maintain_blobs(self: Arc<Self>) -> Infallible {

@@ -51,7 +51,10 @@ use crate::{
     files::write_durably,
     history::record_interrupted_rounds,
     node::{Node, Tasks, check_not_revoked, run_blocking, to_retry},
-    raft::{AppliedState, check_cluster, load_restart, replay_stored_log, store_restart},
+    raft::{
+        AppliedState, check_cluster, load_restart, replay_stored_log, restore_logged_receipts,
+        store_restart,
+    },
     rpc::{GetRestart, GetRestartOrder},
     schema,
 };
@@ -129,8 +132,9 @@ fn store_suspended_state(node: &Node, state: &ClusterState) -> io::Result<()> {
 pub(super) async fn run_suspended(
     node: Arc<Node>,
     signer: StoredSigner,
-    state: ClusterState,
+    mut state: ClusterState,
 ) -> anyhow::Result<()> {
+    restore_logged_receipts(&node, &mut state);
     node.monitor
         .raise_alarm("suspended", SUSPENSION_CAUSE.to_owned());
     let applied = Arc::new(AppliedState::new(state, 0));

@@ -147,6 +147,7 @@ impl Rejoiner {
                 sleep(PROBE_TIMEOUT).await;
                 return Ok(());
             }
+            self.history.wait_until_saved().await;
             failpoint::wait_while_armed("report_ready").await;
             let cluster_id = self.node.consortium.cluster_id;
             let command = Command::ReportReady(self.node.sign(Readiness { cluster_id }));

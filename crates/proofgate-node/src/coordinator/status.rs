@@ -53,6 +53,8 @@ impl ClusterSource for StatusReporter {
             .filter(|alarm| u64::from(alarm.age_s) < ALARM_DURATION.as_secs());
         let registry_alarms =
             crate::evidence::list_registry_alarms(self.node.principal, &state, &nodes);
+        // The applied state is behind while a returning member replays the log.
+        let ended_round = view.certified_count.max(state.certificates.len() as u64);
         ClusterStatus {
             cluster_id: self.node.consortium.cluster_id,
             coordinator: self.node.get_coordinator_id(),
@@ -63,7 +65,7 @@ impl ClusterSource for StatusReporter {
             is_ready: has_leader
                 && view.has_majority()
                 && view.can_sign(self.node.principal)
-                && !self.history.has_gap(state.certificates.len() as u64)
+                && self.history.is_complete(ended_round)
                 && view.voters.contains(&self.replica.get_raft_id())
                 && (view.find_live_ingest(self.node.principal)).is_some_and(|it| !it.is_log_stuck),
             voters: voters.into_values().collect(),

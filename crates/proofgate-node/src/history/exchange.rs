@@ -111,12 +111,17 @@ impl History {
         }
     }
 
+    /// Returns whether this coordinator has no gap before `ended_round`, and has saved what it has copied.
+    pub fn is_complete(&self, ended_round: u64) -> bool {
+        !self.has_gap(ended_round) && !self.store.lock().awaits_save()
+    }
+
     /// Returns whether this coordinator lacks a round before `ended_round` that it has not asked the others for. It may
     /// still be summarizing the last two itself.
-    pub fn has_gap(&self, ended_round: u64) -> bool {
+    fn has_gap(&self, ended_round: u64) -> bool {
         let store = self.store.lock();
-        let first_round =
-            (store.get_first_round(ended_round + 1)).max(self.requested_round.load(Relaxed) + 1);
+        let first_round = (store.get_first_round(ended_round.saturating_add(1)))
+            .max(self.requested_round.load(Relaxed) + 1);
         (first_round..ended_round.saturating_sub(1))
             .any(|round| store.get(round).is_none_or(|it| it.ledger.is_none()))
     }
@@ -172,6 +177,9 @@ impl History {
             }
         }
         *is_restored = rounds.is_empty() || sources.len() >= 2;
+        if *is_restored {
+            self.store.lock().require_save();
+        }
         *is_restored
     }
 
@@ -226,6 +234,10 @@ impl History {
                 .map(|round| LedgerSummary::from_round(round, &state.roster));
             if let Some(ledger) = find_confirmed_ledger(&ledgers).or(restored) {
                 (store.edit(round).ledger, has_changed) = (Some(ledger), true);
+                // This edit may close a gap, so the requirement is set under the same lock.
+                if sources.is_some() {
+                    store.require_save();
+                }
             }
         }
         (has_changed, answers.iter().map(|&(id, _)| id).collect())

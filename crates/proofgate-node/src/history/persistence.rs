@@ -2,7 +2,9 @@
 
 use std::{convert::Infallible, io, path::PathBuf};
 
-use proofgate_core::{Statement, history::LedgerSummary, state::ClusterState};
+use proofgate_core::{
+    Statement, history::LedgerSummary, state::ClusterState, timeouts::RETRY_DELAY,
+};
 
 use super::{
     History,
@@ -60,12 +62,23 @@ impl History {
             tokio::time::sleep(SAVE_INTERVAL).await;
             _ = unsaved_rounds.wait_for(|rounds| !rounds.is_empty()).await;
             crate::failpoint::wait_while_armed("save_history").await;
-            let changes = (self.store.lock()).take_changes(self.node.consortium.cluster_id);
+            let (changes, revision) = {
+                let (mut store, cluster_id) = (self.store.lock(), self.node.consortium.cluster_id);
+                (store.take_changes(cluster_id), store.revision)
+            };
             let directory = get_directory(&self.node);
             // After a failed write, the next start copies the record from the other coordinators.
             if let Err(error) = run_blocking(move || write_changes(&directory, &changes)).await {
                 report_disk_error(&self.node, &error);
             }
+            self.store.lock().saved_revision = revision;
+        }
+    }
+
+    /// Waits until the records that `restore_records` has copied are saved, or `disk_error` is raised.
+    pub async fn wait_until_saved(&self) {
+        while self.store.lock().awaits_save() {
+            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 }

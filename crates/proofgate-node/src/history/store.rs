@@ -30,6 +30,12 @@ pub(super) struct RecordStore {
     first_round: u64,
     /// The details of earlier rounds have been merged.
     first_detailed_round: u64,
+    /// The number of edits.
+    pub(super) revision: u64,
+    /// The revision whose write has ended last.
+    pub(super) saved_revision: u64,
+    /// The coordinator is not ready before this revision is saved.
+    required_revision: u64,
 }
 
 /// The new contents of the file of a round; `None` deletes it.
@@ -48,7 +54,17 @@ impl RecordStore {
     /// Returns the record of `round`, which is created if it is missing, and will be saved.
     pub fn edit(&mut self, round: u64) -> &mut RoundRecord {
         (self.unsaved_rounds).send_if_modified(|rounds| rounds.insert(round));
+        self.revision += 1;
         self.get_or_create(round)
+    }
+
+    /// Makes [`Self::awaits_save`] true until every edit so far is saved.
+    pub(super) fn require_save(&mut self) {
+        self.required_revision = self.revision;
+    }
+
+    pub(super) fn awaits_save(&self) -> bool {
+        self.saved_revision < self.required_revision
     }
 
     /// Returns the oldest round that is kept while `latest_round` is the newest.

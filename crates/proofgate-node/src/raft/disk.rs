@@ -92,6 +92,16 @@ pub(crate) async fn replay_stored_log(node: &Node) -> anyhow::Result<ClusterStat
     Ok(disk.state_machine.applied.read().clone())
 }
 
+/// Completes the receipts of the suspended `state` with the signatures in the stored log. A leader answers a bank
+/// once a majority has stored those, which is before the followers apply them.
+pub(crate) fn restore_logged_receipts(node: &Node, state: &mut ClusterState) {
+    match StoredLog::read(&get_directory(node), node.consortium.cluster_id) {
+        Ok(log) => state.add_batch_signatures(log.list_commands()),
+        // An eviction needs no log.
+        Err(error) => tracing::warn!(%error, "cannot read the last receipts from the log"),
+    }
+}
+
 impl Disk {
     /// Opens the best intact storage. If there is none, it creates an empty disk with a fresh Raft id.
     pub fn open(node: &Node) -> anyhow::Result<Self> {

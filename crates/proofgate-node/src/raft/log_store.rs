@@ -127,6 +127,14 @@ impl StoredLog {
         })
     }
 
+    /// Lists the commands of this release in all entries, committed or not.
+    pub fn list_commands(&self) -> impl Iterator<Item = &proofgate_core::state::Command> {
+        (self.log.entries.values()).flat_map(|entry| match &entry.payload {
+            EntryPayload::Normal(super::CommandBatch::Current(commands)) => &commands[..],
+            _ => &[],
+        })
+    }
+
     /// Opens the log for writing. It must hold every write that `counter` has counted.
     pub fn open(
         self,

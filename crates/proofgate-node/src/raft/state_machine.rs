@@ -121,6 +121,11 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
     ) -> io::Result<()> {
         while let Some((entry, responder)) = entries.try_next().await? {
             if let EntryPayload::Normal(CommandBatch::Current(commands)) = &entry.payload {
+                if (commands.iter())
+                    .any(|it| matches!(it, proofgate_core::state::Command::Endorse { .. }))
+                {
+                    failpoint::wait_while_armed("apply_signatures").await;
+                }
                 memoize_signatures(&self.applied, commands).await;
                 self.publish_v1_state();
                 self.v1_state = None;

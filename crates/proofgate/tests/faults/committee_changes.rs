@@ -339,3 +339,34 @@ async fn known_issue_attestation_covers_every_retained_model() {
     let has_model = roll_back_during_change().await;
     assert!(has_model, "known issue: an attester lacks a retained model");
 }
+
+/// The aggregates and the lists of participants of 25 rounds are lost everywhere, and so are the earlier models.
+#[tokio::test]
+async fn silent_member_is_replaced_although_many_blobs_are_lost() {
+    let mut setup = Setup::new(4, 0);
+    setup.settings.retained_rounds = 30;
+    let cluster = Cluster::start(setup).await;
+    for _ in 0..25 {
+        cluster.run_round().await;
+    }
+    let list_files = |node| std::fs::read_dir(cluster.get_data_path(node).join("blobs")).unwrap();
+    let files = Vec::from_iter(cluster.list_coordinators().into_iter().flat_map(list_files));
+    cluster.run_round().await;
+    cluster.kill_nodes(&cluster.list_coordinators());
+    for file in files {
+        // The garbage collection may have deleted it.
+        _ = std::fs::remove_file(file.unwrap().path());
+    }
+    cluster.start_nodes(&cluster.list_coordinators());
+    let mut members = cluster.list_leader_first().await;
+    for &member in &members {
+        cluster.wait_until_caught_up(member).await;
+    }
+    let (newcomer, new) = cluster.add_coordinator();
+    let silent = std::mem::replace(&mut members[3], newcomer);
+    cluster.nodes.pause_node(silent);
+    cluster.start_nodes(&[newcomer]);
+    let old = CoordinatorId(silent.id);
+    (cluster.operate(Operation::ReplaceCoordinator { old, new })).await;
+    crate::eviction::wait_for_voters(&cluster, &members).await;
+}

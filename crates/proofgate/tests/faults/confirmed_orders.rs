@@ -40,6 +40,28 @@ async fn evict_after_lost_disks(coordinator_count: u32) {
     cluster.open_round().await;
 }
 
+/// The procedure of `docs/membership.md`. No coordinator is revoked, and every one gets its vote back.
+#[tokio::test]
+async fn eviction_of_an_unused_id_restarts_a_cluster_that_has_lost_two_of_four_disks() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    let members = cluster.list_leader_first().await;
+    cluster.kill_nodes(&members[3..]);
+    let submissions = round.submit_all().await;
+    round.finish().await;
+    cluster.operate(Operation::Revoke(REVOKED.into())).await;
+    cluster.kill_nodes(&members);
+    (members[..2].iter()).for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
+    cluster.start_nodes(&members);
+    let restart = cluster.operator.evict_non_member(CoordinatorId(999));
+    run_with_timeout("the restart", restart).await.unwrap();
+    crate::eviction::wait_for_voters(&cluster, &members).await;
+    let roster = cluster.operator.get_administration().await.unwrap().roster;
+    assert!(!roster.banks.contains_key(&REVOKED));
+    round.expect_receipts(&submissions).await;
+    cluster.run_round().await;
+}
+
 /// Release 0.3 has no order record. One coordinator lacks the file here, and the other has a damaged one.
 #[tokio::test]
 async fn eviction_without_order_records_fails_or_pauses_the_cluster() {

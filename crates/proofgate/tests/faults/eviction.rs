@@ -14,7 +14,8 @@ use tokio::time::sleep;
 use crate::{
     byzantine_raft::Adversary,
     support::{
-        ANY_NODE, Cluster, Round, Setup, assert_stalls, run_with_timeout, wait_for, wait_until,
+        ANY_NODE, Cluster, Round, Setup, assert_stalls, choose_coordinator, run_with_timeout,
+        wait_for, wait_until,
     },
 };
 
@@ -592,4 +593,25 @@ async fn evict_before_the_receipts(is_sealed: bool) {
         );
     }
     cluster.run_round().await;
+}
+
+/// The followers have stored the signatures on the receipt, and only the leader has applied them.
+#[tokio::test]
+async fn eviction_keeps_a_receipt_that_only_the_leader_has_applied() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    let members = cluster.list_leader_first().await;
+    for &follower in &members[1..] {
+        cluster.wait_until_caught_up(follower).await;
+        cluster.arm_failpoint(follower, "apply_signatures", "fail");
+    }
+    let proven = round.prove_update(1, 0);
+    (round.expect_receipt(&proven, choose_coordinator(members[0]))).await;
+    cluster.kill_nodes(&members[..1]);
+    evict(&cluster, members[0]).await;
+    for &follower in &members[1..] {
+        cluster.disarm_failpoint(follower, "apply_signatures");
+    }
+    expect_eviction_abort(&round).await;
+    (round.expect_receipt(&proven, choose_coordinator(members[1]))).await;
 }

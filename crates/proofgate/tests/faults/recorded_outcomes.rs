@@ -3,7 +3,10 @@
 use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 
 use proofgate_core::{BankId, CoordinatorId, Principal, history::BankGroup, state::Operation};
-use proofgate_proto::operator::{GetRoundDetail, ListBankOutcomes, ListRevokedCoordinators};
+use proofgate_proto::{
+    operator::{GetRoundDetail, ListBankOutcomes, ListRevokedCoordinators},
+    status::ClusterStatus,
+};
 use proofgate_transport::Router;
 
 use crate::{
@@ -166,8 +169,7 @@ async fn returning_member_is_ready_only_with_the_rounds_that_it_lacks() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: ready before the history is saved")]
-async fn known_issue_new_disk_is_ready_only_with_a_saved_history() {
+async fn new_disk_votes_at_once_and_is_ready_only_with_a_saved_history() {
     let cluster = Cluster::start(Setup::new(3, 0)).await;
     cluster.run_round().await;
     let member = cluster.list_leader_first().await[1];
@@ -175,11 +177,47 @@ async fn known_issue_new_disk_is_ready_only_with_a_saved_history() {
     cluster.nodes.wipe_node(member).unwrap();
     cluster.arm_failpoint(member, "save_history", "fail");
     cluster.start_nodes(&[member]);
-    (cluster.wait_for_status(member, "readiness", |it| it.is_ready)).await;
-    assert!(
-        cluster.get_data_path(member).join("history/1").exists(),
-        "known issue: ready before the history is saved"
-    );
+    let has_vote = |status: &ClusterStatus| status.leader.is_some() && status.voters.len() == 3;
+    (cluster.wait_for_status(member, "its vote", has_vote)).await;
+    let wait_until_ready = || cluster.wait_for_status(member, "readiness", |it| it.is_ready);
+    assert_stalls("readiness", wait_until_ready()).await;
+    cluster.disarm_failpoint(member, "save_history");
+    wait_until_ready().await;
+    assert!(cluster.get_data_path(member).join("history/1").exists());
+}
+
+#[tokio::test]
+async fn newcomer_joins_only_with_a_saved_history() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    cluster.run_round().await;
+    let mut members = cluster.list_leader_first().await;
+    let (newcomer, new) = cluster.add_coordinator();
+    let old = CoordinatorId(std::mem::replace(&mut members[2], newcomer).id);
+    cluster.arm_failpoint(newcomer, "save_history", "fail");
+    cluster.start_nodes(&[newcomer]);
+    (cluster.operate(Operation::ReplaceCoordinator { old, new })).await;
+    cluster.wait_for_failpoint(newcomer, "save_history").await;
+    let change = cluster.wait_for_status(members[0], "the change", |it| !it.voters.contains(&old));
+    assert_stalls("the change", change).await;
+    cluster.disarm_failpoint(newcomer, "save_history");
+    wait_for_voters(&cluster, &members).await;
+}
+
+#[tokio::test]
+async fn member_is_not_ready_while_it_replays_missed_rounds() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let member = cluster.list_leader_first().await[1];
+    cluster.kill_nodes(&[member]);
+    for _ in 0..3 {
+        cluster.run_round().await;
+    }
+    cluster.arm_failpoint(member, "apply_signatures", "fail");
+    cluster.start_nodes(&[member]);
+    cluster.wait_for_failpoint(member, "apply_signatures").await;
+    let wait_until_ready = || cluster.wait_for_status(member, "readiness", |it| it.is_ready);
+    assert_stalls("readiness", wait_until_ready()).await;
+    cluster.disarm_failpoint(member, "apply_signatures");
+    wait_until_ready().await;
 }
 
 /// The evicted coordinator is the one that a new operator's process calls first. It answers at once, and accuses all others.

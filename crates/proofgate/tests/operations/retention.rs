@@ -110,9 +110,7 @@ async fn an_export_has_the_model_of_every_retained_replacement() {
     shell.run_script("proofgate model get --output model; cmp model export/models/2.safetensors");
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: the cluster stalls")]
-async fn known_issue_cluster_continues_after_half_of_the_coordinators_have_lost_their_disks() {
+async fn lose_two_of_four_disks() -> TestCluster {
     let topology = Topology {
         coordinators: 4,
         ingest_nodes: 0,
@@ -128,6 +126,30 @@ async fn known_issue_cluster_continues_after_half_of_the_coordinators_have_lost_
     for node in lost {
         cluster.start_node(node).unwrap();
     }
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cluster_that_is_restarted_after_two_lost_disks_has_its_rounds_and_its_roster() {
+    let cluster = lose_two_of_four_disks().await;
+    cluster.run_operator("evict coordinator-999 --non-member");
+    cluster.run_round(&cluster.open_banks()[..2]).await;
+    let output = cluster.operator_shell.run_script(
+        "proofgate operator export --output export
+        proofgate audit verify-export export --consortium ../consortium.toml
+        test -e export/audits/1.audit
+        proofgate operator roster",
+    );
+    assert!(
+        output.contains("enrolled bank-1") && !output.contains("from round 0"),
+        "{output}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: the cluster stalls")]
+async fn known_issue_cluster_continues_after_half_of_the_coordinators_have_lost_their_disks() {
+    let cluster = lose_two_of_four_disks().await;
     let script = "proofgate operator pause --timeout 10s 2>&1 || true";
     let output = cluster.operator_shell.run_script(script);
     assert!(
