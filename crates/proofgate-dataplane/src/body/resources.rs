@@ -12,7 +12,7 @@ use crate::run_blocking;
 /// Enough to keep a network disk busy, without a thread for every transfer.
 pub(super) const MAX_CONCURRENT_WRITES: usize = 32;
 
-/// After a failed write, the node gets no new bodies for this long.
+/// After a failed write or read, the node gets no new bodies for this long.
 pub(super) const DISK_ERROR_WINDOW: Duration = Duration::from_secs(5);
 
 /// A disk that has work and completes none for this long is stalled.
@@ -68,8 +68,12 @@ impl Resources {
         *recent_bytes
     }
 
-    pub fn report_disk_error(&self, error: &io::Error) -> Status {
+    pub fn record_disk_failure(&self) {
         *self.failed_at.lock() = Some(Instant::now());
+    }
+
+    pub fn report_disk_error(&self, error: &io::Error) -> Status {
+        self.record_disk_failure();
         let message = format!("cannot write to the body store: {error}");
         self.observer.raise_alarm("disk_error", message.clone());
         Status::unavailable(message)

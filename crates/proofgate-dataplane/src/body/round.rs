@@ -215,6 +215,7 @@ impl RoundBodies {
     fn discard_body(&self, id: SubmissionId, cause: &io::Error) {
         if self.segment.discard(id) {
             let (bank, round) = (id.bank, self.context.round);
+            self.resources.record_disk_failure();
             self.resources.observer.raise_alarm(
                 "corrupt_body",
                 format!("the stored body of bank {bank} in round {round} is corrupt: {cause}"),

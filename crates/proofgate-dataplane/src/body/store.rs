@@ -222,7 +222,7 @@ impl BodyStore {
         fs::remove_file(&segment.path)
     }
 
-    /// Returns whether a write has failed recently or hangs, so that new bodies should go to other nodes.
+    /// Returns whether a write or a read has failed recently, or a write hangs, so that new bodies should go to other nodes.
     pub fn is_disk_failing(&self) -> bool {
         (self.resources.failed_at.lock()).is_some_and(|time| time.elapsed() < DISK_ERROR_WINDOW)
             || self.is_disk_hung()

@@ -143,6 +143,7 @@ async fn corrupt_block_is_never_returned_and_can_be_replaced() {
     assert!(reopen_store(&fixture, &node).await.read_proof(id).is_none());
     assert!(node.bodies.read_body(id, offset + 1..offset + 2).is_none());
     assert_eq!(*node.faults.alarms.lock(), ["corrupt_body"; 2]);
+    assert!(node.store.is_disk_failing());
     assert!(node.bodies.read_proof(id).is_none());
     fixture.upload(&submission, &[&node]).await.unwrap();
     assert!(node.read_whole(&submission) == Some(submission.body));

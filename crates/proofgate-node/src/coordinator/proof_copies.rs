@@ -152,7 +152,7 @@ impl ProofCopier {
             return Ok(true);
         }
         if self.store.is_disk_failing() {
-            return Err(to_retry("a write to the body store has failed"));
+            return Err(to_retry("the disk of the body store is failing"));
         }
         let parameters = &announcement.to_context().map_err(to_retry)?.parameters;
         let sources = &self.list_sources();
