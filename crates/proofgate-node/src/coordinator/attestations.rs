@@ -42,7 +42,7 @@ impl Attestor {
         let expected = Attestation::from_state(&self.applied.read());
         let expected = expected.ok_or_else(|| to_retry("no committee is proposed"))?;
         failpoint::wait_while_armed("attest_successor").await;
-        // No round opens meanwhile, and every order repeats this, so it reads no file and awaits no earlier model.
+        // No round opens meanwhile, and every order repeats this, so it reads a file once at most and awaits no earlier model.
         let model = {
             let state = self.applied.read();
             // That order is how an operator recovers from a model that is lost everywhere.
@@ -51,7 +51,7 @@ impl Attestor {
                 .filter(|_| state.find_pending_replacement().is_none())
         };
         for blob in Vec::from_iter(model.iter().flat_map(|(state, _)| state.list_blobs())) {
-            if !self.blobs.has_blob(blob) {
+            if !self.blobs.verify_blob_once(blob).await {
                 let bytes = self.blobs.get_blob(blob).await?;
                 self.blobs.write_blob(blob, bytes).await?;
             }

@@ -23,7 +23,7 @@ use tokio::sync::Semaphore;
 use super::model_parts::{FROZEN_EXTENSION, ModelParts, TRAINED_EXTENSION, TrainedFile};
 use crate::{
     failpoint,
-    files::{prepare_directory, retry_while_full, write_durably},
+    files::{list_file_names, prepare_directory, retry_while_full, write_durably},
     node::{run_blocking, to_retry},
 };
 
@@ -39,6 +39,8 @@ pub(super) struct BlobFiles {
     pub directory: PathBuf,
     /// The files that the previous collection found unreferenced, and that were not written since.
     garbage: Mutex<HashSet<PathBuf>>,
+    /// The blobs that were on the disk at the start, and that [`Self::verify_file`] has not found intact since.
+    unverified: Mutex<HashSet<Digest>>,
     indexes: Mutex<HashMap<BlobRef, SharedIndex>>,
     hashers: Arc<Semaphore>,
     readers: Arc<Semaphore>,
@@ -51,11 +53,14 @@ impl BlobFiles {
         report_corruption: impl Fn(String) + Send + Sync + 'static,
     ) -> anyhow::Result<Arc<Self>> {
         let directory = data_directory.join(DIRECTORY_NAME);
-        retry_while_full(|| prepare_directory(&directory))
+        let file_names = retry_while_full(|| prepare_directory(&directory))
+            .and_then(|()| list_file_names(&directory))
             .with_context(|| format!("cannot open {}", directory.display()))?;
+        let parse_hash = |name: &String| name.split('.').next()?.parse().ok();
         Ok(Arc::new(Self {
             directory,
             garbage: Mutex::default(),
+            unverified: Mutex::new(file_names.iter().filter_map(parse_hash).collect()),
             indexes: Mutex::default(),
             hashers: Semaphore::new(MAX_HASHERS).into(),
             readers: Semaphore::new(MAX_READERS).into(),
@@ -103,7 +108,28 @@ impl BlobFiles {
 
     /// Returns whether the files of `blob` are intact, without holding it in memory.
     pub async fn verify_file(self: Arc<Self>, blob: BlobRef) -> bool {
-        run_blocking(move || self.compute_index(blob).is_some()).await
+        run_blocking(move || {
+            let is_intact = self.compute_index(blob).is_some();
+            if is_intact {
+                self.unverified.lock().remove(&blob.hash);
+            }
+            is_intact
+        })
+        .await
+    }
+
+    /// Returns whether the files of the blob exist, and may have been damaged before this process started.
+    pub fn is_unverified(&self, hash: Digest) -> bool {
+        let is_listed = self.unverified.lock().contains(&hash);
+        is_listed && self.has_blob(hash)
+    }
+
+    /// Returns whether the files of `blob` exist. Unverified ones must be intact too.
+    pub async fn verify_file_once(self: Arc<Self>, blob: BlobRef) -> bool {
+        match self.is_unverified(blob.hash) {
+            true => self.verify_file(blob).await,
+            false => self.has_blob(blob.hash),
+        }
     }
 
     /// Returns the stream that `request` asks for, if its blob is intact. It holds one chunk in memory at a

@@ -42,6 +42,8 @@ const MAINTENANCE_DELAY: Duration = Duration::from_secs(1);
 
 /// Each pass reads and hashes the model, so a large one is checked less often.
 const MAINTENANCE_BYTES_PER_SECOND: f64 = 50e6;
+/// After a start, each pass also hashes this many bytes of the earlier blobs, until all are verified.
+const MAINTENANCE_VERIFY_BYTES: u64 = 64 << 20;
 
 /// Returns the longest time from the start of the copies of a model to the logging of its order.
 pub(super) fn compute_order_timeout() -> Duration {
@@ -173,6 +175,11 @@ impl BlobStore {
         self.files.has_blob(blob.hash)
     }
 
+    /// Does the same as [`Self::has_blob`], but checks the contents once if they precede this process.
+    pub async fn verify_blob_once(&self, blob: BlobRef) -> bool {
+        self.files.clone().verify_file_once(blob).await
+    }
+
     pub fn is_public(&self, blob: BlobRef) -> bool {
         self.applied
             .read()
@@ -292,8 +299,8 @@ impl BlobStore {
     }
 
     /// Copies the blobs that this coordinator lacks. Those that the next round builds on are read
-    /// and checked; the others only have to exist.
-    pub async fn restore_blobs(&self) -> Result<(), Status> {
+    /// and checked by every call. The others are checked once after a start, about `verify_bytes` of them per call.
+    pub async fn restore_blobs(&self, mut verify_bytes: u64) -> Result<(), Status> {
         crate::failpoint::wait_while_armed("restore_blobs").await;
         let (essential, retained) = {
             let state = self.applied.read();
@@ -319,10 +326,16 @@ impl BlobStore {
             }
         }
         let mut failed_sources = BTreeSet::new();
-        for blob in retained
-            .into_iter()
-            .filter(|blob| !self.files.has_blob(blob.hash))
-        {
+        for blob in retained {
+            if self.files.is_unverified(blob.hash) {
+                if verify_bytes == 0 {
+                    continue;
+                }
+                verify_bytes = verify_bytes.saturating_sub(blob.length);
+            }
+            if self.verify_blob_once(blob).await {
+                continue;
+            }
             // Earlier models do not enter the cache, so only one is in memory at a time.
             let stored = match self.cache.get(blob) {
                 Some(cached) => Some(cached),
@@ -434,7 +447,7 @@ impl BlobStore {
                 tracing::warn!(%error, "cannot delete an unreferenced blob");
             }
         }
-        if let Err(status) = self.restore_blobs().await {
+        if let Err(status) = self.restore_blobs(MAINTENANCE_VERIFY_BYTES).await {
             tracing::warn!(cause = status.message(), "cannot restore a blob");
         }
         Ok(certified)

@@ -148,6 +148,50 @@ async fn corrupt_blobs_are_never_served_and_are_replaced() {
     cluster.assert_no_exits();
 }
 
+/// Stops a coordinator after two rounds, and corrupts its file of the first round's participants. Returns the coordinator,
+/// and a function that checks that file.
+async fn corrupt_earlier_blob(cluster: &Cluster) -> (Principal, impl Fn() -> bool) {
+    cluster.run_round().await;
+    let certificates = cluster
+        .get_session(1)
+        .list_certificates(1, 1)
+        .await
+        .unwrap();
+    let blob = certificates[0]
+        .statement
+        .get_publication()
+        .unwrap()
+        .participants;
+    cluster.run_round().await;
+    let node = cluster.list_coordinators()[0];
+    let path = (cluster.get_data_path(node)).join(format!("blobs/{}", blob.hash));
+    wait_until("the blob's file", async || path.exists()).await;
+    cluster.nodes.kill_node(node);
+    corrupt_file(&path);
+    let is_intact = move || fs::read(&path).is_ok_and(|it| BlobRef::compute(&it) == blob);
+    (node, is_intact)
+}
+
+#[tokio::test]
+async fn corrupt_blob_that_nobody_reads_is_replaced_after_a_restart() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let (node, is_intact) = corrupt_earlier_blob(&cluster).await;
+    cluster.start_nodes(&[node]);
+    wait_until("the repair of the blob's file", async || is_intact()).await;
+    cluster.wait_for_alarm("corrupt_blob", Some(node)).await;
+}
+
+#[tokio::test]
+async fn coordinator_that_rejoins_replaces_its_corrupt_blob_before_it_votes() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let (node, is_intact) = corrupt_earlier_blob(&cluster).await;
+    fs::remove_dir_all(cluster.get_data_path(node).join("raft")).unwrap();
+    cluster.start_nodes(&[node]);
+    cluster.wait_for_alarm("disk_replaced", Some(node)).await;
+    cluster.wait_until_caught_up(node).await;
+    assert!(is_intact());
+}
+
 /// A link to itself stands for a file whose reads fail with `EIO`.
 #[tokio::test]
 async fn unreadable_model_file_does_not_stop_the_repair_of_other_blobs() {
