@@ -39,6 +39,11 @@ impl LeaderConnection {
         self.raft_ids.lock().get(&member).copied()
     }
 
+    /// Returns the time for which `member` has answered none of this node's polls.
+    pub fn get_silence(&self, member: CoordinatorId) -> Duration {
+        self.delays.get_silence(member)
+    }
+
     /// Returns once `member` does not answer this node's polls, although it works with another coordinator that leads.
     pub async fn wait_for_cut_link(&self, member: CoordinatorId) {
         let is_cut = || {

@@ -47,6 +47,7 @@ define_tests! {
     leader_of_three_resigns_if_no_follower_has_both_directions_to_it: cut_both_directions(3);
     resigned_leader_elects_the_successor_that_needs_its_vote: cut_link_with_one_down(Caller::Follower);
     leader_without_a_quorum_resigns_if_a_majority_calls_it: cut_link_with_one_down(Caller::Leader);
+    leader_without_a_quorum_resigns_if_a_follower_reaches_a_majority: cut_link_with_one_down(Caller::Both);
 }
 
 /// Raft has one majority and the heartbeats have another, and a fold needs one with both directions.
@@ -92,9 +93,24 @@ async fn fail_disk_beside_cut_link(index: usize, failpoint: &str, action: &str) 
     cluster.assert_no_exits();
 }
 
+/// The other two need the vote of the follower whose lease the leader keeps renewing.
+#[tokio::test]
+async fn leader_that_has_a_link_to_only_one_follower_resigns() {
+    let cluster = start_cluster(Setup::new(4, 3)).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    let coordinators = cluster.list_leader_first().await;
+    block_calls(&cluster, &coordinators[..1], &coordinators[2..]);
+    block_calls(&cluster, &coordinators[2..], &coordinators[..1]);
+    round.finish().await;
+    cluster.run_round().await;
+    cluster.assert_no_exits();
+}
+
 enum Caller {
     Leader,
     Follower,
+    Both,
 }
 
 /// Only the other follower has both directions to a majority, which includes the leader. Round time
@@ -112,6 +128,10 @@ async fn cut_link_with_one_down(caller: Caller) {
     match caller {
         Caller::Leader => block_calls(&cluster, &[leader], &[follower]),
         Caller::Follower => block_calls(&cluster, &[follower], &[leader]),
+        Caller::Both => {
+            block_calls(&cluster, &[leader], &[follower]);
+            block_calls(&cluster, &[follower], &[leader]);
+        }
     }
     round.finish().await;
     assert_eq!(cluster.wait_for_leader().await, successor);

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
 use proofgate_core::{
-    Committee, Principal,
+    Committee, CoordinatorId, Principal,
     responsiveness::Handover,
     timeouts::{HEARTBEAT_INTERVAL, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, RESIGNATION_DURATION},
 };
@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
 
 use super::Leader;
-use crate::view::View;
+use crate::view::{View, is_up};
 
 /// Longer than the interval at which a write that hangs or keeps failing raises `disk_error`.
 const DISK_ERROR_MEMORY_S: u32 = 5;
@@ -55,11 +55,26 @@ impl Leader {
         }
     }
 
-    /// Notes a heartbeat of `node`, if its disk `raft_id` votes.
-    pub(super) fn record_caller(&self, node: Principal, raft_id: u64) {
+    /// Notes a heartbeat of `node`, if its disk `raft_id` votes. It also counts as a call of each voter that
+    /// answers `node`, by its `delays`, and not this leader: that one is up behind a link that is cut both ways.
+    pub(super) fn record_caller(
+        &self,
+        node: Principal,
+        raft_id: u64,
+        delays: &[(CoordinatorId, u32)],
+    ) {
         let voters = self.coordinator.replica.list_voters();
-        if voters.get(&raft_id).is_some_and(|&id| node == id.into()) {
-            self.pool.lock().voter_calls.insert(raft_id, Instant::now());
+        if voters.get(&raft_id).is_none_or(|&id| node != id.into()) {
+            return;
+        }
+        let is_behind_cut_link = |voter| {
+            self.coordinator.leader_connection.get_silence(voter) >= NODE_LOST_TIMEOUT
+                && (delays.iter()).any(|&(id, delay_ms)| id == voter && is_up(delay_ms.into()))
+        };
+        for (voter_raft_id, voter) in voters {
+            if voter_raft_id == raft_id || is_behind_cut_link(voter) {
+                (self.pool.lock().voter_calls).insert(voter_raft_id, Instant::now());
+            }
         }
     }
 
