@@ -9,8 +9,8 @@ Found by a model tester. With one of its links cut, a leader whose disk hung or 
 A coordinator whose write has hung for 3 s also grants no pre-vote. With such a promise, a candidate deposed the leader and then lacked the vote. The old leader had the longest log and reached no majority,
 so nobody could be elected.
 
-**Rejected.** Always discounting the followers' errors. With one member down, an error that hinders no round would then make every leader resign in turn. A follower that is cut off from the leader in both directions looks
-down, so beside another follower's failing disk, rounds stall until either is repaired.
+**Rejected.** Always discounting the followers' errors. With one member down, an error that hinders no round would then make every leader resign in turn. A follower that is cut off from the leader in both directions
+[counts as reachable](no-successor-with-one-member-down.md#a-link-that-is-cut-both-ways) if another reaches it; no test combines that with a failing disk.
 
 **Test.** `cut_links::leader_with_a_cut_link_resigns_*`. The false pre-vote is a race, which showed in the tester's script but not in one run of this test without the fix.
 

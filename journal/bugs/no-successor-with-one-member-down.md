@@ -14,3 +14,15 @@ election timeouts whenever its lease lapses, which also happens under load.
 **Test.** `cut_links::resigned_leader_elects_the_successor_*`, `cut_links::leader_without_a_quorum_resigns_*`.
 
 **Cost.** The first fault stops rounds for about 10 s.
+
+## A link that is cut both ways
+
+A model tester showed that rounds still stopped for good if both directions were cut. So they did with all four up, if the leader had a link to only one follower.
+
+**Cause.** The follower behind the link does not call, so the leader took it for dead, and kept renewing the lease of the one that could have led.
+
+**Fix.** Heartbeats already carry the delays of their sender's polls. A voter that answers another voter, and has not answered the leader for 3 s, counts as calling. The tester's rounds go on after 8 s.
+
+**Rejected.** Resigning whenever the quorum is missing: a leader would do so every 6 s of any outage of the majority. Counting every voter that a follower reaches: one with an empty disk answers polls too.
+
+**Test.** `cut_links::leader_without_a_quorum_resigns_if_a_follower_reaches_a_majority`, `cut_links::leader_that_has_a_link_to_only_one_follower_resigns`.
