@@ -13,8 +13,11 @@
 - The key contained `TORCHELASTIC_RESTART_COUNT`, which each node counts alone. After one node's restart, the ranks disagreed again. Now a rank's first read replaces a decision about a later step, which earlier workers have left.
 - A slow rank that trained alone continued to the fastest rank's count of steps, and the bank got `LateError`. Now a rank follows its own clock if the sequence numbers of its process groups show no collective call in its last step.
 - With accumulated gradients, a decision held until the next optimizer step, which took half of the margin. Now it holds only until the next collective call of all ranks (`check_gradient_accumulation`). Under `no_sync` it must still hold, because another rank may already wait in the reduction.
+- A rank that validated for half of the margin ignored the decision, while the other waited in the next step. Now the first read after a collective step always follows it (`check_paused_rank`).
+- Under `PostLocalSGDOptimizer`, a step without a collective call made the ranks independent. Now they agree once two steps of the round have had such calls (`check_periodic_averaging`).
+- Found by reading: ranks with epochs of different lengths compared unequal counts of steps, so the shorter one never stopped. Now ranks that read after the same collective call get one answer, and continue from one count (`check_uneven_epochs`).
 
-**Rejected:** a collective call in the property would hang every program that reads it on rank 0 alone. The first fix, an `all_reduce` after each step, covered only sharded modules. Under DDP it would hang a program in which only rank 0 uses the package.
+**Rejected:** a collective call in the property would hang every program that reads it on rank 0 alone. Sequence numbers alone cannot order the reads, because gloo counts `send` and `recv` too. The first fix, an `all_reduce` after each step, covered only sharded modules. Under DDP it would hang a program in which only rank 0 uses the package.
 
 **Cost:** one call to the store per step and rank. A loop without a `torch.optim` optimizer gets no agreement. A decision holds for at most half of the margin. Only gloo was tested.
 

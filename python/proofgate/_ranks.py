@@ -31,6 +31,24 @@ class _Position(NamedTuple):
     """The count of the collective calls of all ranks since the last step."""
 
 
+class _Decision(NamedTuple):
+    should_continue: bool
+    position: _Position
+    sequence_number: int
+    """The number of the last collective call of all ranks, if it followed the last step, or 0."""
+
+    def format_value(self) -> str:
+        return " ".join(map(str, (int(self.should_continue), *self.position, self.sequence_number)))
+
+    @staticmethod
+    def parse_value(value: str) -> "_Decision":
+        should_continue, *position, sequence_number = map(int, value.split())
+        return _Decision(bool(should_continue), _Position(*position), sequence_number)
+
+
+_FIRST_STEP_DECISION = _Decision(True, _Position(0, 0), 0)
+
+
 class StepAgreement:
     """The training time of one bank in one round."""
 
@@ -43,11 +61,13 @@ class StepAgreement:
         self._margin_seconds: float | None = None
         """None until a rank has loaded a module."""
         self._decision = ""
-        """The last known value in the store: "continue" or "stop", and a `_Position`."""
+        """The last known value in the store, which is a formatted `_Decision`."""
         self._checked_step_count: int | None = None
         self._collective_count: int | None = None
         """The count of collective calls at the first read after `_checked_step_count` steps."""
-        self._is_independent = False
+        self._is_last_step_local = False
+        self._collective_step_count = 0
+        """The count of the first reads that have followed a step with a collective call."""
 
     def track_parameters(self, parameters: Iterable[Any]) -> None:
         """Count the steps of each optimizer that has one of `parameters`, or a sharded one."""
@@ -72,15 +92,21 @@ class StepAgreement:
         seconds = self._round.get_training_seconds()
         if self._margin_seconds is None or (store := _get_store()) is None:
             return seconds
+        is_awaited = False
         if is_first_read := self._checked_step_count != self._step_count:
             count = _count_collective_calls(include_subgroups=True)
-            self._is_independent = count is not None and count == self._collective_count
+            self._is_last_step_local = count is not None and count == self._collective_count
+            is_awaited = count is not None and not self._is_last_step_local
+            self._collective_step_count += is_awaited and self._collective_count is not None
             self._checked_step_count, self._collective_count = self._step_count, count
-        if self._is_independent:
+        # Collective calls that have recurred, as in local SGD, can be in the next step too.
+        if self._is_last_step_local and self._collective_step_count < 2:
             return seconds
         # A loop that takes no counted step, or no further one, must end while it can still submit.
         is_overdue = self._round.get_remaining_seconds() <= self._margin_seconds / 2
-        if is_overdue or (self._decision == "continue 0 0" and self._step_count == 0):
+        if is_overdue and not is_awaited:
+            return seconds
+        if self._step_count == 0 and self._decision == _FIRST_STEP_DECISION.format_value():
             return seconds
         try:
             should_continue = self._decide_step(store, seconds > 0, is_first_read)
@@ -88,36 +114,41 @@ class StepAgreement:
             return seconds
         return max(seconds, _MIN_POSITIVE_SECONDS) if should_continue else 0.0
 
-    def _get_position(self) -> _Position:
-        count = _count_collective_calls(include_subgroups=False)
-        if count is None or self._step_collective_count is None:
-            return _Position(self._step_count, 0)
-        return _Position(self._step_count, max(0, count - self._step_collective_count))
-
     def _decide_step(self, store: Any, has_time: bool, is_first_read: bool) -> bool:
         """Return whether the ranks continue. `has_time` counts if none has decided yet."""
         key = f"proofgate/{self._bank.get_key()}/{self._round.get_number()}"
-        position = self._get_position()
+        count = _count_collective_calls(include_subgroups=False) or 0
+        start_count = count if self._step_collective_count is None else self._step_collective_count
+        position = _Position(self._step_count, max(0, count - start_count))
+        own = _Decision(has_time, position, count if position.collective_count else 0)
         # Gloo also counts `send` and `recv`, so the ranks' counts can differ. The first reads after
         # a step thus get one answer, whatever their `collective_count`.
-        first_proposal = _format_decision(
-            has_time, position if has_time else _Position(position.step_count, 0)
-        )
+        first_proposal = own if has_time else own._replace(position=_Position(self._step_count, 0))
+        known_value = self._decision
         if not self._decision:
-            self._decision = store.compare_set(key, "", first_proposal).decode()
+            value = first_proposal.format_value()
+            self._decision = store.compare_set(key, "", value).decode()
             # The store of torchrun outlives its workers, whose counts start at 0 again.
-            if _parse_decision(self._decision)[1].step_count > position.step_count:
-                self._decision = store.compare_set(key, self._decision, first_proposal).decode()
+            decided = _Decision.parse_value(self._decision)
+            if decided.position.step_count > self._step_count and not _follow_one_call(
+                own, decided
+            ):
+                self._decision = store.compare_set(key, self._decision, value).decode()
         while True:
-            should_continue, decided = _parse_decision(self._decision)
-            if not should_continue:
-                return position < decided
-            if position <= decided:
-                return True
             proposal = first_proposal
-            if decided.step_count == position.step_count:
-                proposal = _format_decision(has_time or is_first_read, position)
-            stored = store.compare_set(key, self._decision, proposal).decode()
+            if self._decision:
+                decided = _Decision.parse_value(self._decision)
+                if self._decision != known_value and _follow_one_call(own, decided):
+                    # Before that call, the ranks can have taken different numbers of steps.
+                    self._step_count = self._checked_step_count = decided.position.step_count
+                    return decided.should_continue
+                if not decided.should_continue:
+                    return position < decided.position
+                if position <= decided.position:
+                    return True
+                if decided.position.step_count == self._step_count:
+                    proposal = own._replace(should_continue=has_time or is_first_read)
+            stored = store.compare_set(key, self._decision, proposal.format_value()).decode()
             # A store without the key returns the expected value, as after a new process group.
             self._decision = "" if stored == self._decision else stored
 
@@ -133,14 +164,9 @@ def _get_store() -> Any:
     return module._get_default_store()
 
 
-def _format_decision(should_continue: bool, position: _Position) -> str:
-    action = "continue" if should_continue else "stop"
-    return f"{action} {position.step_count} {position.collective_count}"
-
-
-def _parse_decision(decision: str) -> tuple[bool, _Position]:
-    action, *counts = decision.split()
-    return action == "continue", _Position(*map(int, counts))
+def _follow_one_call(own: _Decision, other: _Decision) -> bool:
+    """Return whether both follow the same collective call, with no step in between."""
+    return own.sequence_number == other.sequence_number != 0
 
 
 def _count_collective_calls(*, include_subgroups: bool) -> int | None:

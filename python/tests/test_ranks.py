@@ -65,6 +65,66 @@ def await_other_rank():
     store.wait([f"barrier/{number}/{rank}" for rank in range(RANK_COUNT)])
 
 
+def create_round(path, training_seconds, get_time, round_number=None):
+    """Return a round of 20 s."""
+    model = proofgate.write_initial_model(path, create_layers(0))
+    round_number = round_number or next(ROUND_NUMBERS)
+    native = SimpleNamespace(
+        get_number=lambda: round_number,
+        get_model=lambda: model._native,
+        get_bounds=lambda: (1, 1),
+        get_metric_ranges=dict,
+        get_training_seconds=lambda: max(0.0, training_seconds - get_time()),
+        get_remaining_seconds=lambda: 20.0 - get_time(),
+    )
+    return proofgate.Round(native, SimpleNamespace(get_key=lambda: "bank"))
+
+
+def list_answers(path, is_first_reader, iterations):
+    """Return whether time is left after each (step count, collective count, time at its end)."""
+    layers, answers, clock = create_layers(1), [], SimpleNamespace(time=0)
+    training_round = create_round(path, 10, lambda: clock.time)
+    training_round.model.load_into(layers)
+    optimizer = torch.optim.SGD(layers.parameters(), 0.01)
+    for step_count, collective_count, time in [(0, 0, 0), *iterations]:
+        clock.time = time
+        for _ in range(step_count):
+            optimizer.step()
+        for _ in range(collective_count):
+            torch.distributed.barrier()
+        for is_reader in (is_first_reader, not is_first_reader):
+            if is_reader:
+                answers.append(training_round.training_seconds > 0)
+            await_other_rank()
+    return answers[1:]
+
+
+def check_paused_rank(rank, path):
+    """Rank 1 reads after half of the margin, when rank 0 already waits in the next step."""
+    iterations = [(1, 1, 1), (1, 1, (9, 16)[rank]), (1, 1, 17)]
+    assert list_answers(path, rank == 0, iterations) == [True, True, False]
+
+
+def check_periodic_averaging(rank, path):
+    """Every second step is collective, and one clock runs out after another step."""
+    iterations = [(1, index % 2, index) for index in range(4)] + [(1, 0, (9, 10)[rank])]
+    for first_rank in range(RANK_COUNT):
+        assert list_answers(path, rank == first_rank, iterations) == [True] * 4 + [first_rank == 0]
+
+
+def check_uneven_epochs(rank, path):
+    """The ranks take different numbers of steps per epoch, and then average their weights."""
+    for first_rank, last_times in itertools.product(range(RANK_COUNT), [(10, 10), (9, 10)]):
+        iterations = [((5, 2)[rank], 1, time) for time in (3, 6, last_times[rank])]
+        expected = [True, True, last_times[first_rank] < 10]
+        assert list_answers(path, rank == first_rank, iterations) == expected
+
+
+def check_loop_without_steps(rank, path):
+    """A decision expires after half of the margin."""
+    assert list_answers(path, rank == 0, [(1, 1, 1), (0, 0, 16)]) == [True, False]
+
+
 def count_training_steps(
     path,
     wrap_network,
@@ -79,18 +139,8 @@ def count_training_steps(
 
     The optimizer takes one step per `accumulation_count` batches.
     """
-    model, step_count = proofgate.write_initial_model(path, create_layers(0)), 0
-    round_number = round_number or next(ROUND_NUMBERS)
-    native = SimpleNamespace(
-        get_number=lambda: round_number,
-        get_model=lambda: model._native,
-        get_bounds=lambda: (1, 1),
-        get_metric_ranges=dict,
-        get_training_seconds=lambda: max(0.0, step_limit - step_count),
-        get_remaining_seconds=lambda: 20.0 - step_count,
-    )
-    bank = SimpleNamespace(get_key=lambda: "bank")
-    training_round, layers = proofgate.Round(native, bank), create_layers(1)
+    step_count, layers = 0, create_layers(1)
+    training_round = create_round(path, step_limit, lambda: step_count, round_number)
     network = wrap_network(layers) if wrap_network else layers
     optimizer = torch.optim.SGD(network.parameters(), 0.01)
     training_round.model.load_into(layers)
@@ -203,6 +253,10 @@ if __name__ == "__main__":
     check_end_of_training(rank, directory / str(rank))
     check_gradient_accumulation(rank, directory / str(rank))
     check_unequal_sequence_numbers(rank, directory / str(rank))
+    check_paused_rank(rank, directory / str(rank))
+    check_periodic_averaging(rank, directory / str(rank))
+    check_uneven_epochs(rank, directory / str(rank))
+    check_loop_without_steps(rank, directory / str(rank))
     check_restarted_ranks(rank, directory / str(rank))
     check_independent_ranks(rank, directory / str(rank))
     check_rank_without_the_package(rank, directory / str(rank))
