@@ -32,6 +32,7 @@ from flwr.common import (
 from flwr.compat.common import recorddict_compat
 from numpy.typing import NDArray
 
+from proofgate._flower_noise import record_arrays_before_noise
 from proofgate._kept import LoadHistory
 from proofgate._precision import infer_training_dtypes, round_array
 from proofgate._sources import list_positions
@@ -73,6 +74,8 @@ def run_client(
     no order, a client that exchanges lists needs `tensor_names`, such as `list(state_dict)`.
     """
     app = client if isinstance(client, ClientApp) else ClientApp(lambda context: client.to_client())
+    arrays_before_noise: list[Array] = []
+    app = record_arrays_before_noise(app, arrays_before_noise)
     context = Context(0, bank.id, dict(node_config or {}), RecordDict(), dict(run_config or {}))
     kept_roles = {"local", "statistic"} if keep_statistics else {"local"}
     kept_arrays: _Arrays = {}
@@ -98,6 +101,7 @@ def run_client(
                 evaluation = exchange.evaluate(evaluate_config or {})
             except _NoResultError as error:
                 _log_failure(f"round {number} gets no evaluation", error)
+        arrays_before_noise.clear()
         try:
             trained, metrics = exchange.train(train_config or {})
             _check_divergence(model, trained)
@@ -106,9 +110,14 @@ def run_client(
             continue
         # Noise, as from LocalDpMod, can take a small variance below 0.
         for name in trained.keys() & model._native.list_spread_names():
-            trained[name] = np.maximum(trained[name], 0)
+            trained[name] = np.asarray(np.maximum(trained[name], 0))
         kept_names = {name for name in model if model.get_role(name) in kept_roles}
         kept_arrays = {name: trained[name] for name in kept_names if name in trained}
+        # A local tensor is never submitted, so it needs no noise, which would accumulate in it.
+        if len(arrays_before_noise) == len(trained):
+            for name, array in zip(trained, arrays_before_noise, strict=True):
+                if name in kept_arrays and model.get_role(name) == "local":
+                    kept_arrays[name] = array.numpy()
         metrics = _select_metrics(metrics | evaluation, training_round.metric_ranges)
         try:
             weights = _remove_rounding(model, arrays, _average_ties(model, trained))

@@ -1,5 +1,6 @@
 """Flower clients, written for Flower alone, run as banks."""
 
+import importlib
 from collections import OrderedDict
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -8,7 +9,7 @@ import numpy as np
 import proofgate
 import pytest
 import torch
-from flwr.app import ArrayRecord, Error, Message, MetricRecord, RecordDict
+from flwr.app import Array, ArrayRecord, Error, Message, MetricRecord, RecordDict
 from flwr.client import NumPyClient
 from flwr.clientapp import ClientApp
 from proofgate.flower import run_client
@@ -237,6 +238,48 @@ def test_a_variance_that_noise_has_made_negative_becomes_0(tmp_path):
     run_client(bank, NoisyClient())
     expected = {"weight": [-1, 1], "running_mean": [-1, 1], "running_var": [0, 1]}
     np.testing.assert_equal(bank.submissions, [expected])
+
+
+def create_echo_app(received, mods=()):
+    app = ClientApp(mods=list(mods))
+
+    @app.train()
+    def train(message, context):
+        arrays = message.content["arrays"]
+        received.append({name: array.numpy() for name, array in arrays.items()})
+        return Message(
+            RecordDict({"arrays": ArrayRecord({**arrays, "weight": Array(np.zeros(2))})}),
+            reply_to=message,
+        )
+
+    return app
+
+
+def test_a_scalar_variance_can_be_kept(tmp_path):
+    weights = OrderedDict(weight=np.ones(2), running_mean=np.ones(()), running_var=np.ones(()))
+    bank = ScriptedBank(proofgate.write_initial_model(tmp_path / "model", weights), [None])
+    assert len(run_client(bank, create_echo_app([]), keep_statistics=True)) == 2
+
+
+@pytest.mark.parametrize("is_message_app", [False, True])
+def test_local_noise_is_submitted_but_not_kept_in_excluded_statistics(tmp_path, is_message_app):
+    class EchoClient(NumPyClient):
+        def fit(self, parameters, config):
+            received.append(dict(zip(weights, parameters, strict=True)))
+            return [np.zeros(2), *parameters[1:]], 1, {}
+
+    def forward_message(message, context, call_next):
+        return call_next(message, context)
+
+    weights = OrderedDict(weight=np.ones(2), running_mean=np.ones(2), running_var=np.ones(2))
+    model, received = proofgate.write_initial_model(tmp_path / "model", weights, "running_*"), []
+    module = importlib.import_module("flwr.clientapp.mod" if is_message_app else "flwr.client.mod")
+    mods = [forward_message, module.LocalDpMod(1.0, 1.0, 10.0, 1e-5), forward_message]
+    legacy_app = ClientApp(lambda context: EchoClient().to_client(), mods)
+    bank = ScriptedBank(model, [None])
+    run_client(bank, create_echo_app(received, mods) if is_message_app else legacy_app)
+    np.testing.assert_equal(received, [weights] * 2)
+    assert [len(set(submission["weight"])) for submission in bank.submissions] == [2, 2]
 
 
 def test_tied_arrays_with_different_noise_are_averaged(tmp_path):
