@@ -11,12 +11,15 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from proofgate._precision import round_array
 from proofgate._sources import Source
 from proofgate._storage import is_meta_tensor, is_sharded
 
 # The record is an attribute of its layer, so a wrapper and a copy of the module have it too.
 _RECORD_ATTRIBUTE = "_proofgate_base_statistics"
-_SAMPLE_SIZE = 16
+_SAMPLE_SLICE_COUNT = 8
+_SAMPLE_SLICE_LENGTH = 2
+_NARROW_EPSILONS = {"BF16": 2**-7, "F16": 2**-10}
 _MIN_RELATIVE_TOLERANCE = 1e-5
 
 
@@ -60,18 +63,30 @@ def reset_base_statistics(
 
 
 def _sample_parameters(source: Source, base_names: Collection[str]) -> list[_Sample]:
-    """Copy the first values of each frozen parameter, whatever its name and its device."""
+    """Copy evenly spaced values of each frozen parameter, whatever its name and its device."""
     samples = []
     for name, tensor in source.tensors.items():
         if name in base_names and name in source.frozen_names and not is_meta_tensor(tensor):
             local = tensor.to_local() if is_sharded(tensor) else tensor
-            values = np.nan_to_num(local.flatten()[:_SAMPLE_SIZE].tolist(), posinf=0, neginf=0)
-            epsilon = (
-                sys.modules["torch"].finfo(local.dtype).eps if local.is_floating_point() else 0
-            )
+            flat = local.flatten()
+            last_start = max(0, len(flat) - _SAMPLE_SLICE_LENGTH)
+            starts = np.linspace(0, last_start, _SAMPLE_SLICE_COUNT, dtype=int).tolist()
+            slices = [flat[start : start + _SAMPLE_SLICE_LENGTH].tolist() for start in starts]
+            values = np.nan_to_num(slices, posinf=0, neginf=0)
+            epsilon = 0.0
+            if local.is_floating_point():
+                epsilon = max(sys.modules["torch"].finfo(local.dtype).eps, _infer_epsilon(values))
             relative_tolerance = max(4 * epsilon, _MIN_RELATIVE_TOLERANCE)
             samples.append(_Sample(values, relative_tolerance * np.abs(values).max(initial=0)))
     return samples
+
+
+def _infer_epsilon(values: NDArray[Any]) -> float:
+    """Return the precision of the narrowest dtype from which `values` can have been widened."""
+    for dtype_name, epsilon in _NARROW_EPSILONS.items():
+        if np.array_equal(round_array(values, dtype_name), values):
+            return epsilon
+    return 0.0
 
 
 def _are_samples_close(samples: list[_Sample], previous_samples: list[_Sample]) -> bool:

@@ -61,6 +61,29 @@ def test_a_base_that_merging_has_rounded_gets_its_statistics_back(model, dtype):
     assert layers[1].running_mean.equal(create_network().to(dtype).get_base_model()[1].running_mean)
 
 
+def test_merging_into_a_unit_with_tiny_weights_is_no_other_base(tmp_path):
+    torch.manual_seed(0)
+    base = nn.Sequential(nn.Linear(16, 32), nn.BatchNorm1d(32))
+    base[0].weight.data[0] *= 1e-6
+    config = peft.LoraConfig(r=2, target_modules=["0"], init_lora_weights=False)
+    network = peft.get_peft_model(base, config)
+    adapter = peft.get_peft_model_state_dict(network)
+    (model := proofgate.write_initial_model(tmp_path / "model", adapter)).load_into(network)
+    network.train()(torch.randn(8, 16))
+    network.merge_adapter()
+    network.unmerge_adapter()
+    model.load_into(network)
+    assert not base[1].running_mean.any()
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16])
+def test_a_base_that_was_narrowed_and_widened_gets_its_statistics_back(model, dtype):
+    model.load_into(network := create_network())
+    model.load_into(change_statistics(network).to(dtype).float())
+    expected = create_network().get_base_model()[1].running_mean
+    assert network.get_base_model()[1].running_mean.equal(expected)
+
+
 def test_another_base_keeps_its_statistics(model):
     model.load_into(network := create_network())
     network.load_state_dict(create_network(1).state_dict())
