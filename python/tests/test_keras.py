@@ -125,6 +125,34 @@ def test_layers_in_another_order_are_refused(write_model):
         write_model(initial).load_into(network)
 
 
+class LegacySequential(keras.Sequential):
+    """Lists its frozen weights last, as a layer of Keras 2 does."""
+
+    @property
+    def weights(self):
+        return sorted(super().weights, key=lambda variable: not variable.trainable)
+
+
+def test_a_numbered_layer_that_freezing_has_moved_is_refused(write_model):
+    initial, network = (
+        LegacySequential([keras.Input((4,)), *(keras.layers.Dense(4, name=it) for it in names)])
+        for names in (["dense", "dense_1"], ["dense_9", "dense_10"])
+    )
+    (model := write_model(initial)).load_into(network)
+    network.layers[0].trainable = False
+    with pytest.raises(proofgate.InvalidTensorError, match="dense_9/.*freeze the same"):
+        model.load_into(network)
+
+
+def test_numbered_layers_may_be_created_in_another_order(write_model):
+    initial, network = (
+        create_dense_stack("dense", "dense_1"),
+        create_dense_stack("dense_1", "dense"),
+    )
+    write_model(initial).load_into(network)
+    np.testing.assert_equal(network.get_weights(), initial.get_weights())
+
+
 class JaxLayer(keras.layers.Layer):
     """Stores its state as `keras.layers.JaxLayer` does, which needs JAX as the backend."""
 
