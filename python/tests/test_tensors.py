@@ -192,6 +192,14 @@ def test_saving_does_not_change_the_file_that_a_reader_has_opened(tmp_path):
     assert hashlib.sha256(path.read_bytes()).hexdigest() == model.hash
 
 
+def test_saving_does_not_change_a_writable_mapping(tmp_path):
+    previous = proofgate.write_initial_model(path := tmp_path / "model", {"bias": np.zeros(3)})
+    mapping = np.memmap(path)
+    model = proofgate.write_initial_model(path, {"bias": np.ones(3)})
+    assert hashlib.sha256(mapping).hexdigest() == previous.hash
+    assert hashlib.sha256(path.read_bytes()).hexdigest() == model.hash
+
+
 def test_a_model_can_be_saved_to_a_pipe(tmp_path):
     os.mkfifo(path := tmp_path / "pipe")
     with open(os.open(path, os.O_RDONLY | os.O_NONBLOCK), "rb") as reader:
