@@ -22,12 +22,19 @@ Four mechanisms missed it:
 - The bank leaves a path only below half of the rate that it needs.
 - The body has 1,017,866 bytes, and test transfers begin at 1 MiB.
 
-**Fix.** When a node leaves the placement after the deadline, the window of each body that it is receiving starts again, once per body.
+**First fix, replaced.** The window of a body started again at the tick at which its node left the placement. The seed passed in 3 of 3 runs, but the rule missed a node that had left earlier.
+A model tester showed that it also missed nodes that die, pause or restart: with both holders lost at 85% of a body, a bank with 4.4 Mbit/s was refused in 6 of 6 runs.
 
-**Cost.** A round can wait one more body window for such an upload, also for a hostile bank's.
+**Fix.** The leader remembers which nodes have received a part of each missing body. If one of them is slow, left out, drained, down or restarted after the deadline, that body's window is twice as long.
+With over half of the needed rate the upload finishes in that time, and with less its bank moves.
 
-**Not changed.** The slow node still keeps that upload. `unreachable_nodes` lists only the nodes that the bank has tried, so a handover could take a bank from the only node that it reaches.
-If the node has left the placement before the deadline or before the call, the window does not restart, so by the code such a bank can still be refused. No run has shown that.
-Why the upload got under a quarter of the link's rate was not measured.
+**Rejected.**
 
-**Test.** `outages::body_window_restarts_once_if_the_receiving_node_leaves_the_placement`. With the fix, the seed passed in 3 of 3 runs, which waited 7.0 to 7.4 s for the body.
+- A handover despite `unreachable_nodes`. That lists only the nodes that the bank has tried, so it could take a bank from the only node that it reaches.
+- A pause for as long as the slow node receives the body. One hostile bank could then hold a round for 10 minutes.
+
+**Cost.** While a node is impaired, a round can wait two body windows, also for a hostile bank. Without such a node, it waits one.
+
+Why the upload got under a quarter of the link's rate was not measured. The simulator shares a link evenly among connections, and the follower also fetched folds and mask sums.
+
+**Test.** `outages::body_window_doubles_if_the_receiving_node_is_impaired_after_the_deadline`.

@@ -446,6 +446,33 @@ async fn a_slow_upload_that_advances_is_not_hedged() {
     assert_eq!(cluster.count_calls("Upload"), 1);
 }
 
+/// The header is never sent, so no call ends before its connection does.
+#[tokio::test]
+async fn upload_resumes_at_the_node_that_follows_a_mismatch() {
+    let cluster = Cluster::start(1).await;
+    let mismatch = Status::invalid_argument("update mismatch");
+    cluster.set_fault(0, Fault::FailingUploads(mismatch));
+    let bank = cluster.open_bank(0);
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16]).await.unwrap();
+    let header = prepared.load_submission().await.unwrap().header;
+    let (session, targets) = (bank.get_session(), cluster.lock_service().list_endpoints());
+    let upload = session.upload_body(&header, vec![0; 10].into(), &targets[..2], Duration::ZERO);
+    let disconnect_until_resumed = async {
+        while cluster.count_calls("Upload") <= cluster.count_calls("RestartedUpload") + 1 {
+            if cluster.count_calls("RestartedUpload") > 0 {
+                session.get_client().disconnect();
+            }
+            assert!(cluster.count_calls("RestartedUpload") < 50);
+            tokio::time::sleep(Duration::from_millis(300)).await;
+        }
+    };
+    tokio::select! {
+        result = upload => panic!("the upload ended with {result:?}"),
+        () = disconnect_until_resumed => assert!(cluster.count_calls("RestartedUpload") > 0),
+    }
+}
+
 #[tokio::test]
 async fn a_mismatched_body_goes_to_two_nodes() {
     let cluster = Cluster::start(1).await;

@@ -373,6 +373,9 @@ impl Node {
         request: Upload,
         mut chunks: ChunkReader,
     ) -> Result<UploadStatus, Status> {
+        if request.is_restart {
+            self.calls.lock().push("RestartedUpload");
+        }
         let queue_time = match self.begin_call("Upload").await? {
             Fault::FailingUploads(status) => return Err(status),
             Fault::StalledUploads => std::future::pending().await,

@@ -58,8 +58,6 @@ pub(super) struct BodyWait {
     /// The nodes that have been slow since the deadline. Each restarts the windows once: a hung disk shows only
     /// when a body reaches it, so a bank may have to try one node after another.
     slow_nodes: BTreeSet<Principal>,
-    /// The nodes that were in the placement at the previous tick.
-    upload_targets: BTreeSet<Principal>,
     /// The time for which an overloaded minority has paused the banks' silence.
     minority_pause_time: Duration,
     /// The time since any upload had a sufficient rate. The others may speed up once it has ended.
@@ -95,8 +93,11 @@ struct MissingBody {
     is_unobserved: bool,
     /// Whether a shared outage has restarted its window, which happens once.
     has_restarted_window: bool,
-    /// Whether a node has left the placement after the deadline while receiving it. That restarts its window once.
-    has_lost_upload_target: bool,
+    /// The nodes that have received a part of it, each with its incarnation at that time.
+    receivers: BTreeMap<Principal, u64>,
+    /// Whether one of them has been impaired after the deadline. That doubles its window, so that its bank
+    /// can finish there at half of the rate, or start again at another node.
+    has_impaired_receiver: bool,
     /// The longest round trip that its bank has reported.
     round_trip: Option<Duration>,
     rate: UploadRate,
@@ -174,7 +175,6 @@ impl BodyWait {
             && !std::mem::replace(&mut self.has_seen_late_tick, true);
         let restarts_window = may_pause && (is_outage || is_first_late_tick);
         let has_new_slow_node = round.phase != Phase::Open && self.detect_slow_node(health);
-        let removed_targets = self.detect_removed_targets(health);
         let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
         let is_congested = self.detect_congestion(round, health, elapsed);
         let is_delayed = health.are_uploads_delayed(|id| self.bodies.contains_key(id));
@@ -197,6 +197,11 @@ impl BodyWait {
         }
         let known_ids: BTreeSet<_> = self.bodies.keys().copied().collect();
         self.update_bodies(round, health, alarms);
+        self.record_receivers(round, health);
+        let is_silence_conclusive = self.remaining_recovery_time.is_zero();
+        let is_impaired = |(&node, &incarnation): (&Principal, &u64)| {
+            health.is_impaired(node, incarnation) || (is_silence_conclusive && !health.is_up(node))
+        };
         for (id, body) in &mut self.bodies {
             // A header may have been logged at the very end of the tick.
             let (elapsed, window_elapsed) = match known_ids.contains(id) {
@@ -204,10 +209,8 @@ impl BodyWait {
                 false => Default::default(),
             };
             let body_streams = streams.remove(id).unwrap_or_default();
-            // A thin link may show only in late copies, which remove its node from the placement without `is_slow`.
-            let is_first_target_loss = self.is_closed
-                && (body_streams.iter()).any(|(node, _)| removed_targets.contains(node))
-                && !std::mem::replace(&mut body.has_lost_upload_target, true);
+            body.has_impaired_receiver |=
+                round.phase != Phase::Open && body.receivers.iter().any(is_impaired);
             let is_active = body.rate.observe(body_streams, elapsed);
             // A bank that had long been silent was not silenced by this failure.
             let is_recent = !body
@@ -220,7 +223,7 @@ impl BodyWait {
             } else if body.rate.is_open() || !is_queue_suspected {
                 body.silence += elapsed;
             }
-            if restarts_window || has_new_slow_node || is_first_target_loss {
+            if restarts_window || has_new_slow_node {
                 body.waited = Duration::ZERO;
             } else if !is_window_paused {
                 body.waited += window_elapsed;
@@ -256,6 +259,19 @@ impl BodyWait {
             .flat_map(|node| node.uploads.iter().map(|&upload| (node.node, upload)))
             .filter(|(_, upload)| self.bodies.contains_key(&upload.submission));
         self.congestion.advance(uploads, load, elapsed)
+    }
+
+    fn record_receivers(&mut self, round: &Round, health: &ClusterHealth) {
+        let partial_lengths = 1..get_body_length(round);
+        for node in health.list_live_nodes() {
+            for upload in &node.uploads {
+                if let Some(body) = self.bodies.get_mut(&upload.submission)
+                    && partial_lengths.contains(&upload.received_bytes)
+                {
+                    body.receivers.entry(node.node).or_insert(node.incarnation);
+                }
+            }
+        }
     }
 
     fn record_polls(&mut self, health: &ClusterHealth) {
@@ -436,7 +452,8 @@ impl BodyWait {
         let until_deadline = Duration::from_millis(round.clock.get_remaining_ms());
         let (body_length, timeouts) = (get_body_length(round), health.timeouts);
         self.bodies.iter().map(move |(&id, body)| {
-            let window = window + RESUMPTION_ALLOWANCE * u32::from(body.rate.has_resumed());
+            let window = window * (1 + u32::from(body.has_impaired_receiver))
+                + RESUMPTION_ALLOWANCE * u32::from(body.rate.has_resumed());
             let limit = match body.is_lost {
                 true => compute_lost_body_timeout(&round.settings, window),
                 false => window,
@@ -482,14 +499,6 @@ impl BodyWait {
         let slow_nodes = health.list_live_nodes().filter(|node| node.is_slow);
         self.slow_nodes.extend(slow_nodes.map(|node| node.node));
         self.slow_nodes.len() > known_count
-    }
-
-    /// Returns the nodes that have left the placement since the previous tick.
-    fn detect_removed_targets(&mut self, health: &ClusterHealth) -> BTreeSet<Principal> {
-        let targets = health.nodes.iter().filter(|node| node.is_upload_target);
-        let targets = targets.map(|node| node.node).collect();
-        let previous_targets = std::mem::replace(&mut self.upload_targets, targets);
-        &previous_targets - &self.upload_targets
     }
 
     /// Returns whether a node has just failed, so that its banks need time to find another one.

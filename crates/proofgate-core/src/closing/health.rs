@@ -33,6 +33,8 @@ pub struct NodeHealth {
     pub is_overloaded: bool,
     /// Whether it answers much later than the other coordinators, or its disk is slow.
     pub is_slow: bool,
+    /// Whether the placement leaves it out for being slow. A thin link may show only in its late copies.
+    pub is_left_out: bool,
     /// Whether uploads wait for the service.
     pub is_backlogged: bool,
     /// Whether it is drained or its disk is failing. It takes no uploads, so it cannot delay any.
@@ -85,6 +87,14 @@ impl ClusterHealth {
 
     pub(super) fn is_slow(&self, node: Principal) -> bool {
         (self.nodes.iter()).any(|health| health.node == node && health.is_slow)
+    }
+
+    /// Returns whether `node` is slow or drained, or has restarted since `incarnation`. A slow upload causes none of that.
+    pub(super) fn is_impaired(&self, node: Principal, incarnation: u64) -> bool {
+        let is_impaired = |it: &NodeHealth| {
+            it.is_slow || it.is_left_out || it.is_drained || it.incarnation != incarnation
+        };
+        (self.nodes.iter()).any(|health| health.node == node && is_impaired(health))
     }
 
     /// Returns whether `node` has missed several heartbeats.

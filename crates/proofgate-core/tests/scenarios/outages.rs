@@ -204,30 +204,44 @@ fn each_node_that_becomes_slow_restarts_the_body_window_once() {
     );
 }
 
-/// Ingest node 1 receives the body. A node is outside the placement in every other second, from 3 s after the deadline on.
+/// Ingest node 1 receives the body, as a spare node does from a bank that reaches no other.
 #[test]
-fn body_window_restarts_once_if_the_receiving_node_leaves_the_placement() {
-    for (removed_id, extension_ms) in [(2, 0), (1, 3_000)] {
+fn body_window_doubles_if_the_receiving_node_is_impaired_after_the_deadline() {
+    check_window_counts(|node, is_impaired| node.is_left_out = is_impaired);
+    check_window_counts(|node, is_impaired| node.is_drained = is_impaired);
+    check_window_counts(|node, is_impaired| node.incarnation = is_impaired.into());
+    check_window_counts(|node, is_down| node.silence = NODE_LOST_TIMEOUT * u32::from(is_down));
+}
+
+fn check_window_counts(set_impaired: fn(&mut NodeHealth, bool)) {
+    for (impaired_id, impaired_ms, received_bytes, window_count) in [
+        (1, 5_000..u64::MAX, 1, 2),
+        (1, DEADLINE_MS + 3_000..DEADLINE_MS + 3_500, 1, 2),
+        (1, DEADLINE_MS - 1_500..DEADLINE_MS - 1_000, 1, 1),
+        (1, 5_000..u64::MAX, 0, 1),
+        (2, 5_000..u64::MAX, 1, 1),
+    ] {
         let (mut cluster, mut leader) = start_round();
         let submission = cluster.prepare_valid(2);
         cluster.submit(&submission);
-        leader.get_node(get_ingest(1)).uploads.push(UploadProgress {
+        let receiver = leader.get_node(get_ingest(1));
+        receiver.is_upload_target = false;
+        receiver.uploads.push(UploadProgress {
             submission: submission.header.statement.compute_id(),
-            received_bytes: 1,
+            received_bytes,
             is_blocked: false,
             idle_ms: 0,
         });
         let expected_ms =
-            DEADLINE_MS + extension_ms + cluster.get_round().clock.get_body_window_ms();
+            DEADLINE_MS + window_count * cluster.get_round().clock.get_body_window_ms();
         let refused_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
-            let age_s = leader.now.as_secs().checked_sub(DEADLINE_MS / 1_000 + 3);
-            leader.get_node(get_ingest(removed_id)).is_upload_target =
-                age_s.is_none_or(|it| it % 2 == 1);
+            let is_impaired = impaired_ms.contains(&(leader.now.as_millis() as u64));
+            set_impaired(leader.get_node(get_ingest(impaired_id)), is_impaired);
             cluster.get_outcome(&submission).is_some()
         });
         assert!(
             refused_at_ms.abs_diff(expected_ms) < 500,
-            "removed_id {removed_id}: refused at {refused_at_ms} ms; expected {expected_ms} ms"
+            "node {impaired_id} impaired during {impaired_ms:?}: refused at {refused_at_ms} ms; expected {expected_ms} ms"
         );
     }
 }

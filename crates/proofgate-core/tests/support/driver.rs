@@ -14,6 +14,7 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         silence: Duration::ZERO,
         is_overloaded: false,
         is_slow: false,
+        is_left_out: false,
         is_backlogged: false,
         is_drained: false,
         is_upload_target: true,

@@ -124,8 +124,8 @@ impl Pool {
         view: &View,
         upload_targets: &[Principal],
     ) -> impl Iterator<Item = NodeHealth> {
-        let nodes = self.nodes.iter();
-        nodes.filter_map(|(&(node, _), (silent_since, heartbeat))| {
+        let (nodes, placement) = (self.nodes.iter(), view.to_placement());
+        nodes.filter_map(move |(&(node, _), (silent_since, heartbeat))| {
             let load = heartbeat.ingest.as_ref()?;
             Some(NodeHealth {
                 node,
@@ -133,6 +133,7 @@ impl Pool {
                 silence: silent_since.elapsed(),
                 is_overloaded: heartbeat.is_overloaded,
                 is_slow: view.find_ingest(node).is_some_and(|it| it.is_slow),
+                is_left_out: placement.is_slow(node),
                 is_backlogged: load.is_backlogged,
                 is_drained: view.find_ingest(node).is_some_and(|it| it.is_drained),
                 is_upload_target: upload_targets.contains(&node),
