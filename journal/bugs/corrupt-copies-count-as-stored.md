@@ -3,7 +3,8 @@
 - **Found by** a model tester.
 - **Symptom.** Two of three coordinators returned in turn with a flipped bit in each file, rejoined and were ready. After the third had lost its disk, `model get --round 1` failed.
 - **Cause.** Only the current model and sum were hashed. Any other blob only had to exist, even on a disk whose log was corrupt, so a corrupt one was replaced only if somebody read it.
-  The attestation for a new committee had the same check.
+  The attestation for a new committee had the same check, and a corrupt retained proof was never replaced.
 - **Fix.** Each blob that is on the disk at a start is hashed once: before a rejoining coordinator votes, before it attests that model, and otherwise at 64 MiB per pass of the maintenance.
-- **Tests.** `coordinator_that_rejoins_replaces_its_corrupt_blob_before_it_votes`, `corrupt_blob_that_nobody_reads_is_replaced_after_a_restart`. The attestation has no test of its own.
+  The copier of proofs checks those of each round in its first pass.
+- **Tests.** `coordinator_that_rejoins_replaces_its_corrupt_blob_before_it_votes`, `corrupt_blob_that_nobody_reads_is_replaced_after_a_restart`, `corrupt_retained_proof_is_replaced_after_a_restart`. The attestation has no test of its own.
 - **Cost.** Every start reads all retained data once. A file that decays while its coordinator runs is still found only by a read or by the next start.

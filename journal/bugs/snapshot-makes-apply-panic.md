@@ -15,7 +15,7 @@ Clippy listed each indexing, `expect`, `panic!` and unchecked arithmetic in the 
 | Input | Test | Result |
 |---|---|---|
 | Each integer, enum and list of a snapshot, changed one at a time | `no_field_of_an_accepted_snapshot_crashes_a_replica` | Overflows in an archived round's clock and in `dismissed_abort_count`, which panic only in a debug build. Fixed. It misses the bug above, which needs two changes |
-| Signed orders, headers, reports and decisions, and the leader's commands, with extreme values | `generated_commands_apply_without_a_panic` | No panic |
+| Signed orders, headers, reports and decisions, and the leader's commands, with extreme values | `generated_commands_apply_without_a_panic` | No panic in 10,000 sequences of 150 steps |
 | Any sum within the proven bounds, under any training settings that `configure` takes, for 12 rounds | `every_sum_within_the_bounds_gives_a_model_and_a_next_round` | No panic or error in 2.2 million rounds (`PROOFGATE_EXTREME_SEEDS=1000000`) |
 
 The earlier fuzz target edits the bytes of a command, so its changes to a signed value end at the signature check.

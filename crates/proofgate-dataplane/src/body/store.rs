@@ -1,7 +1,7 @@
 //! The bodies of the current round and the retained proofs, one segment each per round.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs,
     fs::File,
     io,
@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use proofgate_core::{Body, Digest, Header, SubmissionId};
-use proofgate_proof::RoundContext;
+use proofgate_proof::{Parameters, RoundContext};
 use proofgate_transport::Status;
 use tokio::{sync::Semaphore, time::Instant};
 
@@ -37,6 +37,8 @@ const MAX_PROOF_BATCH_BYTES: usize = 16 << 20;
 pub struct BodyStore {
     directory: PathBuf,
     segments: Mutex<BTreeMap<SegmentName, Arc<Segment>>>,
+    /// The segments that were on the disk at the start, until [`Self::discard_corrupt_proofs`] has read them.
+    unverified: Mutex<BTreeSet<SegmentName>>,
     current: tokio::sync::Mutex<Option<Arc<RoundBodies>>>,
     /// The rounds up to this one take no more bodies. It changes only under the lock of `current`.
     certified_count: AtomicU64,
@@ -70,6 +72,7 @@ impl BodyStore {
         let store = Self {
             directory: directory.to_owned(),
             segments: Mutex::default(),
+            unverified: Mutex::default(),
             current: Default::default(),
             certified_count: AtomicU64::default(),
             proof_lock: Mutex::default(),
@@ -89,6 +92,7 @@ impl BodyStore {
         for entry in fs::read_dir(directory)? {
             if let Some(name) = SegmentName::parse(&entry?.file_name().to_string_lossy()) {
                 store.open_segment(name)?;
+                store.unverified.lock().insert(name);
             }
         }
         Ok(Arc::new(store))
@@ -149,6 +153,37 @@ impl BodyStore {
         let segments = self.segments.lock();
         (segments.iter())
             .any(|(name, segment)| name.round == round && segment.find_slot(id).is_some())
+    }
+
+    /// Checks the proofs of `round` that an earlier process has retained against their headers, once.
+    pub async fn discard_corrupt_proofs(&self, round: u64, parameters: Parameters) {
+        let proof_length = Body::get_proof_end(&parameters);
+        let name = SegmentName {
+            round,
+            proof_length,
+            payload_length: proof_length,
+        };
+        let segment = self.segments.lock().get(&name).cloned();
+        let Some(segment) = segment.filter(|_| self.unverified.lock().contains(&name)) else {
+            return;
+        };
+        let discard = move || {
+            let is_intact = |slot| {
+                let header = segment.read_header(slot).ok().flatten();
+                (header.zip(segment.read_payload(slot, 0..proof_length).ok()))
+                    .is_some_and(|(header, proof)| header.open_proof(&parameters, &proof).is_ok())
+            };
+            let slots = segment.list_slots().into_iter();
+            slots
+                .filter(|&(id, slot)| !is_intact(slot) && segment.discard(id))
+                .count()
+        };
+        let corrupt_count = run_blocking(discard).await;
+        self.unverified.lock().remove(&name);
+        if corrupt_count > 0 {
+            let message = format!("{corrupt_count} retained proofs of round {round} are corrupt");
+            self.resources.observer.raise_alarm("corrupt_body", message);
+        }
     }
 
     /// Makes `proofs` durable. The caller has checked each against its header, and all are of one round.
@@ -218,8 +253,11 @@ impl BodyStore {
             self.copy_proofs(name, &segment)?;
         }
         let _turn = self.proof_lock.lock();
-        self.segments.lock().remove(&name);
-        fs::remove_file(&segment.path)
+        match fs::remove_file(&segment.path) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => self.segments.lock().remove(&name),
+        };
+        Ok(())
     }
 
     /// Returns whether a write or a read has failed recently, or a write hangs, so that new bodies should go to other nodes.

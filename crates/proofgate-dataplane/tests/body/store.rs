@@ -260,3 +260,19 @@ async fn concurrent_uploads_of_one_bank_get_at_most_its_limit_of_entries() {
     });
     assert_eq!(bodies.count_entries(id.bank), 3);
 }
+
+/// A directory at the path of the segment makes `remove_file` fail.
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_deletion_is_repeated() {
+    let fixture = Fixture::new(1);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let (path, moved_path) = (get_segment_path(&node), node.directory.join("moved"));
+    fs::rename(&path, &moved_path).unwrap();
+    fs::create_dir(&path).unwrap();
+    node.store.delete_ended(1, &[]).await;
+    assert_eq!(*node.faults.alarms.lock(), ["disk_error"]);
+    fs::remove_dir(&path).unwrap();
+    fs::rename(&moved_path, &path).unwrap();
+    node.store.delete_ended(1, &[]).await;
+    assert!(!path.exists());
+}

@@ -28,6 +28,8 @@ use crate::{
 };
 
 const DIRECTORY_NAME: &str = "blobs";
+/// A corrupt file is kept under this extension for as long as its blob would be.
+const CORRUPT_EXTENSION: &str = "corrupt";
 /// The threads that hash a file for its readers, and those that read chunks for them.
 const MAX_HASHERS: usize = 2;
 const MAX_READERS: usize = 8;
@@ -229,7 +231,7 @@ impl BlobFiles {
     /// Reports a corrupt file and renames it. Maintenance copies a blob whose file is missing.
     fn set_aside_file(&self, path: &Path) {
         (self.report_corruption)(format!("{} does not match its hash", path.display()));
-        _ = fs::rename(path, path.with_extension("corrupt"));
+        _ = fs::rename(path, path.with_extension(CORRUPT_EXTENSION));
     }
 
     pub async fn remove_file(self: Arc<Self>, blob: BlobRef) {
@@ -238,6 +240,8 @@ impl BlobFiles {
                 self.garbage.lock().remove(&path);
                 _ = fs::remove_file(path);
             }
+            let [path, _] = self.get_paths(blob.hash);
+            _ = fs::remove_file(path.with_extension(CORRUPT_EXTENSION));
         })
         .await
     }
@@ -267,7 +271,7 @@ impl BlobFiles {
                     Err(_) => has_unreadable_model = true,
                 }
             }
-            if ["", TRAINED_EXTENSION, FROZEN_EXTENSION].contains(&extension)
+            if ["", TRAINED_EXTENSION, FROZEN_EXTENSION, CORRUPT_EXTENSION].contains(&extension)
                 && !referenced.contains(&hash)
             {
                 unreferenced.insert(path);
@@ -367,6 +371,20 @@ mod tests {
         ];
         let model = Model::from_tensors(&tensors, &[]).unwrap();
         model.as_bytes().clone()
+    }
+
+    #[tokio::test]
+    async fn corrupt_file_is_deleted_with_its_blob() {
+        let fixture = Fixture::create();
+        let blobs = [1, 2, 3].map(|byte| fixture.write_model(&vec![byte].into()));
+        for blob in blobs {
+            fs::write(&fixture.files.get_paths(blob.hash)[0], [0]).unwrap();
+            assert_eq!(fixture.read_model(blob).await, None);
+        }
+        fixture.files.clone().remove_file(blobs[0]).await;
+        assert_eq!(fixture.list_paths(".corrupt").len(), 2);
+        (0..2).for_each(|_| fixture.collect_garbage(&blobs[2..]));
+        assert_eq!(fixture.list_paths(".corrupt").len(), 1);
     }
 
     #[tokio::test]

@@ -145,6 +145,10 @@ impl ProofCopier {
         announcement: &Announcement,
         failed_sources: &Mutex<BTreeSet<Principal>>,
     ) -> Result<bool, Status> {
+        let parameters = &announcement.to_context().map_err(to_retry)?.parameters;
+        self.store
+            .discard_corrupt_proofs(announcement.round, *parameters)
+            .await;
         let Some(missing) = self.list_missing(announcement.round).await else {
             return Ok(false);
         };
@@ -154,7 +158,6 @@ impl ProofCopier {
         if self.store.is_disk_failing() {
             return Err(to_retry("the disk of the body store is failing"));
         }
-        let parameters = &announcement.to_context().map_err(to_retry)?.parameters;
         let sources = &self.list_sources();
         let reads = stream::iter(missing).map(|(header, holders)| async move {
             let mut sources = sources.clone();

@@ -192,6 +192,31 @@ async fn coordinator_that_rejoins_replaces_its_corrupt_blob_before_it_votes() {
     assert!(is_intact());
 }
 
+#[tokio::test]
+async fn corrupt_retained_proof_is_replaced_after_a_restart() {
+    let mut setup = Setup::default();
+    setup.settings.retain_proofs = true;
+    let cluster = Cluster::start(setup).await;
+    let proof = &cluster.run_round().await[0].parts.proof;
+    let node = cluster.list_coordinators()[0];
+    let list_paths = || {
+        let entries = fs::read_dir(cluster.get_data_path(node).join("bodies")).unwrap();
+        Vec::from_iter(entries.map(|entry| entry.unwrap().path()))
+    };
+    let is_retained = async || match &list_paths()[..] {
+        [path] if path.extension().unwrap() == "proofs" => {
+            (fs::read(path).unwrap().windows(proof.len())).any(|bytes| bytes == proof)
+        }
+        _ => false,
+    };
+    wait_until("the copy of the proof", is_retained).await;
+    cluster.nodes.kill_node(node);
+    assert_eq!(corrupt_occurrences(&list_paths()[0], proof), 1);
+    cluster.start_nodes(&[node]);
+    wait_until("the repair of the proof", is_retained).await;
+    cluster.wait_for_alarm("corrupt_body", Some(node)).await;
+}
+
 /// A link to itself stands for a file whose reads fail with `EIO`.
 #[tokio::test]
 async fn unreadable_model_file_does_not_stop_the_repair_of_other_blobs() {

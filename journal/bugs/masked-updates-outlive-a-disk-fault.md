@@ -1,0 +1,8 @@
+# Masked updates outlived their round after a disk fault
+
+- **Found by** a model tester.
+- **Symptom.** A file of bodies whose deletion had failed once stayed until the next restart. A corrupt fold of one bank stayed for good, as `HASH.corrupt`.
+- **Cause.** The body store forgot a segment before it deleted the file. No deletion of blobs included the renamed files.
+- **Fix.** A segment stays listed until its file is gone. A corrupt file is deleted when its blob is.
+- **Tests.** `failed_deletion_is_repeated`, `corrupt_file_is_deleted_with_its_blob`.
+- **Cost.** A node raises `disk_error`, and takes no bodies, for as long as the deletion fails.
