@@ -63,8 +63,9 @@ impl ClockCheck {
             .unwrap_or(round.clock.get_max_shortening());
             let counted = round.clock.get_elapsed().saturating_sub(start);
             let measured = now - sample.started_at;
-            // A tick that was on its way at the sample counts time before it.
-            let limit = measured + measured / DRIFT_DIVISOR + timeouts.max_tick;
+            // Two ticks count time before the sample: the one that was being committed, and the
+            // next, which covers that commit.
+            let limit = measured + measured / DRIFT_DIVISOR + 2 * timeouts.max_tick;
             (round.get_number() >= sample.round && counted > limit).then(|| {
                 let mut leaders = tick_totals.clone();
                 for (id, total) in &mut leaders {

@@ -173,6 +173,28 @@ fn fast_clock_names_the_leader_that_logged_the_ticks() {
     assert_eq!(Vec::from_iter(leaders.keys().map(|id| id.0)), [2]);
 }
 
+/// At the first sample, a tick of 1 s has been committing for 1 s. So an honest leader logs 5 s within the next 3 s.
+#[test]
+fn slow_commits_are_no_fast_clock() {
+    use std::time::Duration;
+    let timeouts = proofgate_core::timeouts::Timeouts::from_round_trip_ms(0);
+    for (tick_count, is_fast) in [(5, false), (6, true)] {
+        let mut cluster = crate::closing::start_cluster(10_000);
+        let mut check = proofgate_core::closing::ClockCheck::default();
+        let mut check_at = |cluster: &Cluster, now| {
+            check.check_state(&cluster.state, Default::default(), timeouts, (now, now))
+        };
+        assert_eq!(check_at(&cluster, Duration::ZERO), None);
+        for _ in 0..tick_count {
+            apply_tick(&mut cluster, create_tick(1_000));
+        }
+        assert_eq!(
+            check_at(&cluster, Duration::from_secs(3)).is_some(),
+            is_fast
+        );
+    }
+}
+
 #[test]
 fn pacer_delays_only_rounds_that_are_too_short_without_an_order() {
     use proofgate_core::closing::{MAX_ROUND_BURST, RoundPacer};
