@@ -6,7 +6,7 @@
 use std::{
     fs::{self, File},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
 };
 
@@ -99,7 +99,13 @@ impl RecordFile {
                 self.file_length += PAGE_BYTES as u64;
             }
         }
-        self.file.sync_data()
+        self.file.sync_data()?;
+        // A deleted file still takes writes and syncs. Some file systems report no links for any file.
+        if self.file.metadata()?.nlink() == 0 && !self.path.try_exists()? {
+            let message = format!("{} was deleted while in use", self.path.display());
+            return Err(io::Error::other(message));
+        }
+        Ok(())
     }
 }
 

@@ -8,7 +8,7 @@ use proofgate_proto::bank::GetOutcomes;
 use self::DiskFault::{RollBack, RollBackWithIdentity, Wipe};
 use crate::{
     corruption::{get_snapshot_path, run_round_with_compaction},
-    support::{Cluster, Setup, assert_stalls, wait_for},
+    support::{Cluster, Setup, assert_stalls, wait_for, wait_until},
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -337,4 +337,22 @@ async fn wiped_signer_signs_no_certificate_without_the_model() {
     round.wait_for_phase(Phase::Sealed).await;
     cluster.disarm_failpoint(wiped, "blob_write");
     round.expect_publication().await;
+}
+
+/// Its open log would otherwise go on acknowledging entries that no restart finds.
+#[tokio::test]
+async fn coordinator_whose_log_is_deleted_while_it_runs_stops_and_rejoins() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let follower = cluster.list_leader_first().await[1];
+    cluster.wait_until_caught_up(follower).await;
+    let directory = cluster.get_data_path(follower).join("raft");
+    wait_until("the deletion", async || {
+        fs::remove_dir_all(&directory).is_ok()
+    })
+    .await;
+    cluster.run_round().await;
+    let has_exited = async || (cluster.nodes.list_exits().iter()).any(|it| it.node == follower);
+    wait_until("the follower's exit", has_exited).await;
+    cluster.make_indispensable(&[follower]).await;
+    cluster.run_round().await;
 }
