@@ -138,17 +138,15 @@ async fn evicted_coordinator_ends_the_poll_of_a_bank() {
     );
 }
 
-/// Three banks name two ingest nodes, of which one dies before the alarm.
-#[tokio::test]
-async fn node_that_has_died_is_not_reported_as_unreachable_from_banks() {
-    let cluster = Cluster::start(Setup::new(4, 4)).await;
+/// Three banks get no answer from the first two ingest nodes, and upload to `holder_count` coordinators in turn.
+async fn upload_past_blocked_nodes(cluster: &Cluster, holder_count: usize) {
     cluster.arm_failpoint(ANY_NODE, "report_unreachable", "fail");
     let (round, nodes) = (
         cluster.open_round().await,
         cluster.nodes.list_nodes(Role::Ingest),
     );
     let leader = cluster.wait_for_leader().await;
-    let holder = cluster.get_endpoint(leader);
+    let holders = cluster.list_leader_first().await;
     let blocked = join_all(nodes[..2].iter().map(async |&node| {
         let status = cluster.nodes.get_status(leader).await.unwrap();
         let address = status
@@ -166,8 +164,12 @@ async fn node_that_has_died_is_not_reported_as_unreachable_from_banks() {
     .await;
     let link = BankLink::start().await;
     (link.state.lock().blocked_addresses).extend(blocked.iter().map(|it| it.address.clone()));
-    let targets = [blocked, vec![holder]].concat();
-    for proven in round.prove_honest() {
+    for (proven, &holder) in round
+        .prove_honest()
+        .into_iter()
+        .zip(holders[..holder_count].iter().cycle())
+    {
+        let targets = [blocked.clone(), vec![cluster.get_endpoint(holder)]].concat();
         round.send_header(&proven).await;
         let path = cluster
             .nodes
@@ -178,6 +180,28 @@ async fn node_that_has_died_is_not_reported_as_unreachable_from_banks() {
         let upload = session.upload_body(header, body.clone(), &targets, Default::default());
         run_with_timeout("an upload", upload).await.unwrap();
     }
+}
+
+/// The alarm is due 3 s after the third upload.
+#[tokio::test]
+#[should_panic(expected = "known issue: banks are counted per receiving node")]
+async fn known_issue_banks_that_upload_to_different_nodes_report_an_unreachable_one() {
+    let cluster = Cluster::start(Setup::new(4, 4)).await;
+    upload_past_blocked_nodes(&cluster, 4).await;
+    cluster.disarm_failpoint(ANY_NODE, "report_unreachable");
+    let alarm = cluster.wait_for_alarm("unreachable_from_banks", None);
+    let result = tokio::time::timeout(Duration::from_secs(8), alarm).await;
+    assert!(
+        result.is_ok(),
+        "known issue: banks are counted per receiving node"
+    );
+}
+
+#[tokio::test]
+async fn node_that_has_died_is_not_reported_as_unreachable_from_banks() {
+    let cluster = Cluster::start(Setup::new(4, 4)).await;
+    upload_past_blocked_nodes(&cluster, 1).await;
+    let nodes = cluster.nodes.list_nodes(Role::Ingest);
     cluster.kill_nodes(&nodes[..1]);
     cluster.disarm_failpoint(ANY_NODE, "report_unreachable");
     cluster.wait_for_alarm("unreachable_from_banks", None).await;
