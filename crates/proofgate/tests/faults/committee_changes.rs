@@ -316,6 +316,21 @@ async fn attestation_awaits_the_latest_model_and_no_other_blob() {
     assert!(has_model(&cluster, newcomer, 1).await);
 }
 
+#[tokio::test]
+async fn corrupt_model_file_is_replaced_before_its_attestation() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let newcomer = propose_committee(&cluster, &["restore_blobs", "attest_successor"]).await;
+    let (state, _) = cluster.get_session(1).get_model_state(None).await.unwrap();
+    let path = (cluster.get_data_path(newcomer)).join(format!("blobs/{}", state.model.hash));
+    cluster.nodes.kill_node(newcomer);
+    std::fs::write(&path, [0]).unwrap();
+    cluster.start_nodes(&[newcomer]);
+    cluster.disarm_failpoint(newcomer, "attest_successor");
+    wait_for_change(&cluster).await;
+    let stored = proofgate_core::BlobRef::compute(&std::fs::read(path).unwrap());
+    assert_eq!(stored, state.model);
+}
+
 /// Orders a rollback while the newcomer cannot get the model of round 1. Returns whether it has that after the change.
 async fn roll_back_during_change() -> bool {
     let cluster = Cluster::start(Setup::new(3, 0)).await;
