@@ -6,6 +6,7 @@ Found by models' checks of the promises before release 0.3, and **open**. None w
   A round after an eviction accepted no update. A [silent bank now gets its whole window](silent-bank-refused-after-one-second.md), which may explain some.
 - The previous model came 8 s after an eviction, [starved nodes](../finalization.md) made 10 decisions per second, and receipts took 14 s [at 350 ms and 1% loss](../wide-area-runs.md).
 - In `simulate --random 276019` on a starved machine, with the former leader's port firewalled, a bank got its round of 5 s only 6.6 s after its scheduled submission, and was `late`.
+- In `simulate --random 378015`, at a load average of 237, a bank that sent 0.49 s before the deadline was `late`. A follower's link to the leader was cut 0.3 s later. No history was kept, and 12 further runs passed.
 
 **Not tried.** A seed now draws another workload, so those runs cannot be repeated as they were.
 
