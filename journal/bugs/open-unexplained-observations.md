@@ -1,6 +1,6 @@
 # Unexplained observations
 
-Found by models' checks of the promises before release 0.3, and **open**. None was reproduced, so none has a test.
+Found by models' checks of the promises, and **open**. None was reproduced, so none has a test.
 
 - Honest banks were refused without a known cause: at seed 1716, after a pause of 1 s that ended just before the deadline, and in up to 0.7% of the submissions of [one check](../promise-check-membership.md).
   A round after an eviction accepted no update. A [silent bank now gets its whole window](silent-bank-refused-after-one-second.md), which may explain some.
@@ -8,6 +8,6 @@ Found by models' checks of the promises before release 0.3, and **open**. None w
 - In `simulate --random 276019` on a starved machine, with the former leader's port firewalled, a bank got its round of 5 s only 6.6 s after its scheduled submission, and was `late`.
 - In `simulate --random 378015`, at a load average of 237, a bank that sent 0.49 s before the deadline was `late`. A follower's link to the leader was cut 0.3 s later. No history was kept, and 12 further runs passed.
 
-**Not tried.** A seed now draws another workload, so those runs cannot be repeated as they were.
+**Not tried.** A seed now draws another workload, so the runs before release 0.3 cannot be repeated as they were.
 
 A panic in `ClusterState::apply` would also recur on every replica at every start. No input that causes one is known.
