@@ -75,3 +75,5 @@ only stalls that attempt: a signer freezes for no epoch at or below its own, and
   skipped the awaited round, or a call had no answer.
 - **100 evictions under load, on an otherwise idle machine: passed** at `14a659d`. The last answer came within 2.5 s. All 100 aborted the running round.
 - **Simulation with attestations,** at `bac16da`: seeds 0 to 26,999 pass, with no excused loss. 4,940 of them change the committee.
+- **New seeds,** at `95997f0`: seeds 27,000 to 51,999 pass. 4,638 of them change the committee.
+- **100 evictions under load,** at `95997f0`: passed, at a load average of about 200. All 2,593 waiting calls were answered; the last answer took 2.6 s in the median and 9.85 s at most, against a limit of 10 s.

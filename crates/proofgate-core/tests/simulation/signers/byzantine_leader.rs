@@ -21,16 +21,18 @@ pub struct ByzantineLeader {
     certificates: BTreeMap<u64, Arc<Endorsed<Certificate>>>,
     /// The latest seal with a majority.
     seal: Option<Endorsed<Seal>>,
+    keeps_order_records: bool,
 }
 
 impl ByzantineLeader {
-    pub fn run(world: World, cluster: Cluster) -> World {
+    pub fn run(world: World, cluster: Cluster, keeps_order_records: bool) -> World {
         let mut run = Self {
             world,
             committees: cluster.state.committees.clone(),
             certificates: BTreeMap::new(),
             saved: vec![cluster.state],
             seal: None,
+            keeps_order_records,
         };
         for _ in 0..run.world.rng.random_range(3..14) {
             run.run_episode();
@@ -50,7 +52,9 @@ impl ByzantineLeader {
         let crash_rate = [0.0, 0.3, 1.0][rng.random_range(0..3)];
         for node in &mut self.world.nodes {
             // The other rules must hold without it, and it would keep most forks from reaching them.
-            node.delete_order_record();
+            if !self.keeps_order_records {
+                node.delete_order_record();
+            }
             if rng.random_bool(crash_rate) {
                 node.crash();
             }

@@ -122,7 +122,7 @@ fn run_seed(seed: u64, mutation: Option<Mutation>) -> BTreeSet<String> {
     };
     let (world, cluster) = World::new(seed, scenario, mutation);
     let world = match scenario {
-        Scenario::ByzantineLeader => ByzantineLeader::run(world, cluster),
+        Scenario::ByzantineLeader => ByzantineLeader::run(world, cluster, false),
         _ => HonestLeader::run(world, cluster),
     };
     world.oracle.events
@@ -133,6 +133,18 @@ fn invariants_hold_for_every_seed() {
     check_seeds(DEFAULT_SEED_COUNT, REQUIRED_EVENTS, |seed, _| {
         run_seed(seed, None)
     });
+}
+
+#[test]
+fn invariants_hold_under_a_lying_leader_with_order_records() {
+    check_seeds(
+        DEFAULT_SEED_COUNT / 4,
+        &["published", "committee changed"],
+        |seed, _| {
+            let (world, cluster) = World::new(seed, Scenario::ByzantineLeader, None);
+            ByzantineLeader::run(world, cluster, true).oracle.events
+        },
+    );
 }
 
 #[test]

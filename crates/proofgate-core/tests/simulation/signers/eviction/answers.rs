@@ -147,3 +147,33 @@ fn round_from_another_fork_of_the_orders_opens_again() {
     assert!(state.certificates.is_empty());
     run.publish_round(state);
 }
+
+#[test]
+fn uncommitted_commands_add_only_valid_signatures_on_batches() {
+    let (mut run, mut cluster) = start_run();
+    cluster.offer_keys();
+    replicate_log(&mut run, &mut cluster, 3, 3);
+    let submission = accept_bank(&mut run, &mut cluster, 0);
+    replicate_log(&mut run, &mut cluster, 3, 3);
+    let receipt = Outcome::Accepted(cluster.get_receipt(&submission).into());
+    let revocation = Operation::Revoke(BankId(3).into());
+    cluster.apply(create_operate_command(&cluster.state, 1_000, revocation));
+
+    let (state, subject) = (
+        &mut run.replicas[0].state,
+        proofgate_core::state::Subject::Batch(1, 0),
+    );
+    let applied = state.clone();
+    let forged = Command::Endorse {
+        coordinator: CoordinatorId(1),
+        signatures: vec![(subject, [0; 64].into())],
+    };
+    state.add_batch_signatures([&forged]);
+    assert!(*state == applied);
+    state.add_batch_signatures(&cluster.log);
+    assert_eq!(state.roster, applied.roster);
+    assert_eq!(
+        find_answer(&evict_leader(&mut run), &submission),
+        Some(receipt)
+    );
+}
