@@ -82,6 +82,14 @@ pub enum EvictionError {
         round: u64,
         absent: Vec<CoordinatorId>,
     },
+    #[error(
+        "too many members have lost their disks, and none of the others holds round {round}{}. Start every member, and run the command again",
+        describe_absence(absent)
+    )]
+    MissingRound {
+        round: u64,
+        absent: Vec<CoordinatorId>,
+    },
     #[error("{denial}{}", describe_absence(absent))]
     Unresolved {
         denial: Denial,
@@ -239,9 +247,9 @@ impl Driver {
             Phase::Read(eviction, reports) => self.resolve_round(eviction, reports),
             Phase::Resolve => self
                 .record_settlement()
-                .map(|()| self.complete_announcement()),
-            Phase::SignAnnouncement => Ok(self.record_announcement()),
-            Phase::SignReceipts(batch) => Ok(self.record_receipts(batch)),
+                .and_then(|()| self.complete_announcement()),
+            Phase::SignAnnouncement => self.record_announcement(),
+            Phase::SignReceipts(batch) => self.record_receipts(batch),
             Phase::Install => Ok(Step::Done(self.settled_certificate.take())),
         }
     }
@@ -293,7 +301,14 @@ impl Driver {
             .operator_chain
             .list_evicted()
             .contains(&self.evicted);
-        if is_evicted && !is_interrupted && running_count >= self.committee.get_majority() {
+        // An unused id asks only for a restart. Members that run in this epoch may all lack a vote.
+        let is_unused = !self.state.committees.has_member(self.evicted)
+            && self.state.registry.get_key(self.evicted.into()).is_none();
+        if is_evicted
+            && !is_unused
+            && !is_interrupted
+            && running_count >= self.committee.get_majority()
+        {
             return Ok(Step::Done(None));
         }
         // The members are trusted to report truthfully, so none may be at the evicted site.
@@ -449,7 +464,7 @@ impl Driver {
     }
 
     /// Asks for signatures on the announcement of the last round, if that has ended before any log held a majority.
-    fn complete_announcement(&mut self) -> Step {
+    fn complete_announcement(&mut self) -> Result<Step, EvictionError> {
         self.restore_state();
         let held = self.transcripts.iter().flat_map(|it| &it.announcements);
         let request = self.state.certificates.last().and_then(|certificate| {
@@ -466,12 +481,12 @@ impl Driver {
             })
         });
         match request {
-            Some(request) => self.send(Phase::SignAnnouncement, request),
+            Some(request) => Ok(self.send(Phase::SignAnnouncement, request)),
             None => self.complete_receipts(0),
         }
     }
 
-    fn record_announcement(&mut self) -> Step {
+    fn record_announcement(&mut self) -> Result<Step, EvictionError> {
         let signatures = self.select_responses(|response| match response {
             Response::Announcement(signed) => signed.clone(),
             _ => None,
@@ -482,7 +497,7 @@ impl Driver {
     }
 
     /// Asks for the receipts of the next published round after `last_round` that lacks any.
-    fn complete_receipts(&mut self, last_round: u64) -> Step {
+    fn complete_receipts(&mut self, last_round: u64) -> Result<Step, EvictionError> {
         self.restore_state();
         let batches = self.transcripts.iter().flat_map(|it| &it.batches);
         let needed = batches.filter_map(|batch| {
@@ -494,14 +509,41 @@ impl Driver {
             is_needed.then_some((round, batch, certificate))
         });
         let Some((_, batch, certificate)) = needed.min_by_key(|&(round, ..)| round) else {
-            return self.install_restart();
+            return self.check_last_rounds().map(|()| self.install_restart());
         };
         let request =
             Request::SignReceipts(certificate.clone(), self.own.committee_changes.clone());
-        self.send(Phase::SignReceipts(batch.clone()), request)
+        Ok(self.send(Phase::SignReceipts(batch.clone()), request))
     }
 
-    fn record_receipts(&mut self, ReceiptBatch { endorsed, headers }: ReceiptBatch) -> Step {
+    /// Fails if an absent member may hold a published round that the restart would lack. That takes lost disks: the
+    /// evicted coordinator alone must not make the eviction wait. The signers' records name at most two such rounds.
+    fn check_last_rounds(&self) -> Result<(), EvictionError> {
+        let (state, absent) = (&self.state, self.list_absent());
+        // The announcement from a signer's record has no signatures.
+        let has_log =
+            |it: &&Transcript| it.announcements.iter().any(|it| !it.signatures.is_empty());
+        let unknown_count =
+            self.committee.members.len() - self.transcripts.iter().filter(has_log).count();
+        if absent.is_empty() || unknown_count < self.committee.get_majority() {
+            return Ok(());
+        }
+        let latest = state
+            .certificates
+            .iter()
+            .rev()
+            .map(|signed| &signed.statement);
+        let missing = (latest.take(state.settings.retained_rounds.min(2) as usize))
+            .find(|it| it.get_publication().is_some() && state.get_round(it.round).is_err());
+        missing.map_or(Ok(()), |&Certificate { round, .. }| {
+            Err(EvictionError::MissingRound { round, absent })
+        })
+    }
+
+    fn record_receipts(
+        &mut self,
+        ReceiptBatch { endorsed, headers }: ReceiptBatch,
+    ) -> Result<Step, EvictionError> {
         let round = endorsed.statement.round;
         let signatures = self.select_responses(|response| match response {
             Response::Receipts(signed) => Some(signed.clone()),

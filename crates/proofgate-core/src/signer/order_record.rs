@@ -32,9 +32,14 @@ impl OrderRecord {
             let held = chain.get_orders().get(self.orders.len() - 1);
             held.is_some_and(|held| held.signature == last.signature)
         });
+        has_last || chain.list_evicted().count() as u32 > self.get_epoch()
+    }
+
+    /// Returns the number of orders to evict: the latest epoch whose state the coordinator has applied.
+    pub fn get_epoch(&self) -> u32 {
         let is_eviction =
             |order: &&Arc<Signed<Order>>| matches!(order.statement.operation, Operation::Evict(_));
-        has_last || chain.list_evicted().count() > self.orders.iter().filter(is_eviction).count()
+        self.orders.iter().filter(is_eviction).count() as u32
     }
 
     /// Returns the record of the chain in `state`, if that covers this one and differs from it.

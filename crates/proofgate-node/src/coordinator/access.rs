@@ -7,7 +7,8 @@ use proofgate_core::{BankId, CommitteeChain, CoordinatorId, PublicKey, Role, sta
 use proofgate_proto::{
     bank::{Commit, GetRevocation, SignRefusal, SignRevocation, Submit},
     operator::{
-        Freeze, InstallRestart, LimitSeals, ReadTranscript, Resolve, SignAnnouncement, SignReceipts,
+        Freeze, InstallRestart, LimitSeals, ReadTranscript, Resolve, SUSPENSION_CAUSE,
+        SignAnnouncement, SignReceipts,
     },
 };
 use proofgate_transport::{Peer, Router, Rpc, Status};
@@ -72,6 +73,12 @@ impl AccessGuard {
         }
         match (peer.principal.role, &self.sources) {
             (Role::Bank | Role::Operator, Some((replica, _))) => replica.catch_up().await?,
+            // A suspended state may lack the order that names this key, and a denial is final.
+            (Role::Bank | Role::Operator, None) => {
+                return Err(Status::unavailable(format!(
+                    "this coordinator is suspended: {SUSPENSION_CAUSE}"
+                )));
+            }
             // A node shows that it is up, and asks to join, before an order names it.
             _ if pinned_key.is_none() && [Heartbeat::PATH, Join::PATH].contains(&path) => {
                 return Ok(());

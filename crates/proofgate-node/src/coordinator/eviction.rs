@@ -116,11 +116,17 @@ pub(super) fn load_suspended_state(
 pub async fn suspend_coordinator(config_path: &Path) -> anyhow::Result<()> {
     let node = Node::load_file(config_path, Role::Coordinator)?;
     let _listener = (node.bind_listener()).context("stop the coordinator first")?;
-    if load_suspended_state(&node, &StoredSigner::open(&node)?)?.is_none() {
-        let state = replay_stored_log(&node).await?;
+    let signer = StoredSigner::open(&node)?;
+    if load_suspended_state(&node, &signer)?.is_none() {
+        let state = replay_stored_log(&node, get_recorded_epoch(&signer)).await?;
         store_suspended_state(&node, &state).context("cannot save the state")?;
     }
     Ok(())
+}
+
+/// Returns the epoch of the order record. A data directory that was absent during that eviction has no trace of it.
+pub(super) fn get_recorded_epoch(signer: &StoredSigner) -> u32 {
+    (signer.summarize_record().order_record).map_or(0, |record| record.get_epoch())
 }
 
 fn store_suspended_state(node: &Node, state: &ClusterState) -> io::Result<()> {

@@ -115,7 +115,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     // The leader takes a coordinator's address from the committee.
     let ingest = Ingest::start(&node, &leader_connection, None, &mut tasks)?;
     let replica = tokio::select! {
-        replica = Replica::start(&node) => replica?,
+        replica = Replica::start(&node, eviction::get_recorded_epoch(&signer)) => replica?,
         never = leader_connection.watch_retention_during_start() => match never {},
     };
     ingest.attach_replica(&replica);

@@ -80,8 +80,8 @@ pub(crate) fn format_disk(node: &Node) -> anyhow::Result<()> {
 
 /// Returns the state after the entries that this coordinator is known to have applied, without starting Raft.
 /// They include every order that it has confirmed, and every certificate that its signer has moved past.
-pub(crate) async fn replay_stored_log(node: &Node) -> anyhow::Result<ClusterState> {
-    let mut disk = Disk::open(node)?;
+pub(crate) async fn replay_stored_log(node: &Node, min_epoch: u32) -> anyhow::Result<ClusterState> {
+    let mut disk = Disk::open(node, min_epoch)?;
     let applied = disk.state_machine.get_meta().last_log_id;
     let first_index = applied.map_or(0, |log_id| log_id.index + 1);
     let last = disk.log.read_committed().await?;
@@ -103,10 +103,10 @@ pub(crate) fn restore_logged_receipts(node: &Node, state: &mut ClusterState) {
 }
 
 impl Disk {
-    /// Opens the best intact storage. If there is none, it creates an empty disk with a fresh Raft id.
-    pub fn open(node: &Node) -> anyhow::Result<Self> {
+    /// Opens the best intact storage of `min_epoch` or later, or else creates an empty disk with a fresh Raft id.
+    pub fn open(node: &Node, min_epoch: u32) -> anyhow::Result<Self> {
         let open = || {
-            let disk = select_disk(node)?;
+            let disk = select_disk(node, min_epoch)?;
             prepare_directory(&disk.directory)?;
             let (voters, counter) = (disk.list_voters(), Arc::new(disk.counter));
             anyhow::Ok(Self {
@@ -207,13 +207,14 @@ impl IntactDisk {
 }
 
 /// Moves the best intact storage, or else an empty one, to the directory `raft`.
-fn select_disk(node: &Node) -> anyhow::Result<IntactDisk> {
+fn select_disk(node: &Node, min_epoch: u32) -> anyhow::Result<IntactDisk> {
     let (data_directory, directory) = (&node.config.data_directory, get_directory(node));
     retry_while_full(|| prepare_directory(data_directory))?;
     let restart = load_restart(node)?;
     let epoch = restart
         .as_ref()
-        .map_or(0, |restart| restart.order.statement.epoch);
+        .map_or(0, |restart| restart.order.statement.epoch)
+        .max(min_epoch);
     // A founder's Raft id is used once. If its counter exists, the disk has been created before.
     if let Some(restart) = &restart
         && let Some(raft_id) = derive_raft_id(restart, CoordinatorId(node.principal.id))

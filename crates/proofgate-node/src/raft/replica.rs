@@ -62,8 +62,8 @@ pub(crate) struct Replica {
 }
 
 impl Replica {
-    pub async fn start(node: &Arc<Node>) -> anyhow::Result<Arc<Self>> {
-        let (disk, claims) = open_checked_disk(node).await?;
+    pub async fn start(node: &Arc<Node>, min_epoch: u32) -> anyhow::Result<Arc<Self>> {
+        let (disk, claims) = open_checked_disk(node, min_epoch).await?;
         let applied = disk.state_machine.applied.clone();
         _ = applied.monitor.set(node.monitor.clone());
         let is_founding_voter = disk.is_founding_voter();

@@ -28,10 +28,11 @@ const STARTING_PEER_TIMEOUT: Duration = Duration::from_secs(1);
 /// start at the same time answer only once this node does, so the check then goes on in the background.
 pub(super) async fn open_checked_disk(
     node: &Arc<Node>,
+    min_epoch: u32,
 ) -> anyhow::Result<(Disk, Arc<WriteClaims>)> {
     loop {
         let owner = node.clone();
-        let disk = run_blocking(move || Disk::open(&owner)).await?;
+        let disk = run_blocking(move || Disk::open(&owner, min_epoch)).await?;
         let claims = WriteClaims::new(node, disk.counter.clone(), disk.log.get_peer_claims());
         let peers = (disk.voters.iter()).filter(|peer| peer.principal != node.principal);
         let mut check = Box::pin(check_disk(

@@ -26,6 +26,7 @@ mod byzantine_raft;
 mod byzantine_signers;
 mod clocks;
 mod closing;
+mod cluster_restarts;
 mod committee_changes;
 mod confirmed_orders;
 mod corruption;

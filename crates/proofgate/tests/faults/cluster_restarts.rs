@@ -1,0 +1,122 @@
+//! The eviction of an unused id restarts a cluster that has lost half of its disks or more.
+
+use std::fs;
+
+use proofgate_core::{Certificate, CoordinatorId, Principal, timeouts::CALL_TIMEOUT};
+use proofgate_proto::{bank::ListCertificates, operator::SUSPENSION_CAUSE};
+use proofgate_transport::Code;
+
+use crate::{
+    eviction::{run_suspend, wait_for_voters},
+    support::{Cluster, Setup, assert_stalls, run_with_timeout, wait_until},
+};
+
+async fn restart_cluster(cluster: &Cluster) -> Result<Option<Certificate>, String> {
+    let restart = cluster.operator.evict_non_member(CoordinatorId(999));
+    (run_with_timeout("the restart", restart).await).map_err(|error| error.to_string())
+}
+
+/// Stops `members`, and deletes the data directories of the first two.
+fn lose_two_disks(cluster: &Cluster, members: &[Principal]) {
+    cluster.kill_nodes(members);
+    (members[..2].iter()).for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
+}
+
+#[tokio::test]
+async fn suspended_member_without_a_log_asks_a_bank_to_retry() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let members = cluster.list_coordinators();
+    lose_two_disks(&cluster, &members);
+    assert!(run_suspend(&cluster, members[0]).status.success());
+    cluster.start_nodes(&members[..1]);
+    let (client, endpoint) = (
+        cluster.get_session(1).get_client(),
+        cluster.get_endpoint(members[0]),
+    );
+    wait_until("an answer", async || {
+        let call = client.call(&endpoint, ListCertificates { first_round: 1 }, CALL_TIMEOUT);
+        let status = call.await.unwrap_err();
+        assert_ne!(status.code(), Code::PermissionDenied, "{status}");
+        status.message().ends_with(SUSPENSION_CAUSE)
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn unused_id_restarts_the_cluster_each_time() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    for _ in 0..2 {
+        wait_for_voters(&cluster, &cluster.list_coordinators()).await;
+        let round = cluster.open_round().await;
+        let certificate = restart_cluster(&cluster).await.unwrap();
+        assert_eq!(certificate.map(|it| it.round), Some(round.number));
+    }
+}
+
+#[tokio::test]
+async fn volumes_from_before_a_restart_elect_no_leader() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    cluster.run_round().await;
+    let members = cluster.list_coordinators();
+    // The leader has the model of that round.
+    let leader = cluster.wait_for_leader().await;
+    let others = Vec::from_iter(members.iter().copied().filter(|&node| node != leader));
+    let volumes = Vec::from_iter(others.iter().map(|&node| cluster.get_data_path(node)));
+    cluster.kill_nodes(&members);
+    for volume in &volumes {
+        fs::rename(volume, volume.with_extension("old")).unwrap();
+    }
+    cluster.start_nodes(&members);
+    restart_cluster(&cluster).await.unwrap();
+    wait_for_voters(&cluster, &members).await;
+    cluster.kill_nodes(&[leader]);
+    cluster.open_round().await;
+    cluster.kill_nodes(&members);
+    for volume in &volumes {
+        fs::remove_dir_all(volume).unwrap();
+        fs::rename(volume.with_extension("old"), volume).unwrap();
+    }
+    cluster.start_nodes(&others);
+    assert_stalls("an election", cluster.wait_for_leader()).await;
+    (cluster.wait_for_status(others[0], "an empty log", |it| it.rounds.is_empty())).await;
+}
+
+#[tokio::test]
+async fn restart_needs_the_absent_member_that_has_the_last_rounds() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let members = cluster.list_leader_first().await;
+    cluster.kill_nodes(&members[3..]);
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    let submissions = round.submit_all().await;
+    round.finish().await;
+    lose_two_disks(&cluster, &members);
+    cluster.start_nodes(&[members[0], members[1], members[3]]);
+    let error = restart_cluster(&cluster).await.unwrap_err();
+    assert!(
+        error.contains(&format!("{} did not answer", members[2])),
+        "{error}"
+    );
+    cluster.start_nodes(&members[2..3]);
+    restart_cluster(&cluster).await.unwrap();
+    round.expect_receipts(&submissions).await;
+    cluster.run_round().await;
+}
+
+/// The signers' records have the certificates of two rounds whose ledgers are lost.
+#[tokio::test]
+async fn new_disk_accepts_the_state_of_a_restart_that_lacks_two_rounds() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let members = cluster.list_leader_first().await;
+    cluster.kill_nodes(&members[2..]);
+    for _ in 0..2 {
+        cluster.run_round().await;
+    }
+    lose_two_disks(&cluster, &members);
+    cluster.start_nodes(&members);
+    restart_cluster(&cluster).await.unwrap();
+    wait_for_voters(&cluster, &members).await;
+    cluster.nodes.wipe_node(members[0]).unwrap();
+    cluster.start_nodes(&members[..1]);
+    (cluster.wait_for_status(members[0], "the snapshot", |it| it.applied_index > 0)).await;
+}
