@@ -1,4 +1,4 @@
-# Four faults of an eviction after several lost disks
+# Faults of an eviction after several lost disks
 
 A model tester found them on real processes, with the [restart](survivors-gave-out-no-model.md) that the manual had just gained. The tests are in `faults/cluster_restarts.rs`.
 
@@ -8,3 +8,7 @@ A model tester found them on real processes, with the [restart](survivors-gave-o
 | With 2 of 3 disks lost, every bank's loop ended with "not enrolled" | A suspended member denied by its empty roster | It asks a bank or an operator that it does not know to retry | An unknown key is denied only after the eviction |
 | A second restart printed "done", and the cluster stayed stalled | An eviction counted as complete once a majority had a log of its epoch, with or without a vote | An id that is neither a member's nor registered always restarts the cluster | A needless repetition aborts a round |
 | A restart dropped a round that an absent member held. A new disk then refused the snapshot, and accused the honest leader | The signers' records gave two certificates without a ledger, and a snapshot could lack one per epoch | If lost disks, absent members and the evicted one are a majority, and one of the last two rounds is missing, the command fails and names the absent members. A snapshot may lack two rounds per epoch | The members stay suspended until the absent one runs, with any disk. A lying leader can hide one more round per epoch from a new disk |
+
+The tester also read that a member without a log accepts the restart of a revoked operator. It now checks its order record, as it does for a freeze (`member_without_a_log_refuses_the_restart_of_a_revoked_operator`).
+
+With more than half of the disks lost, the restart can succeed without the latest model. Refusing it would also prevent the rollback that recovers, so the manual names that step.

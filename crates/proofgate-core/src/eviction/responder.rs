@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::MemberState;
 use crate::{
-    BlobRef, Consortium, Endorsed, Participants, Signed, Statement, Violation,
+    BlobRef, Consortium, Endorsed, Participants, Principal, Signed, Statement, Violation,
     signer::{Eviction, RecordSummary},
     state::{
         ClusterState, Operation, Order, ReceiptBatch, Restart, RestartOrder, StateError, Transcript,
@@ -88,9 +88,7 @@ impl Responder<'_> {
         let ordered = ClusterState::restore(self.consortium, &[transcript]);
         ordered.operator_chain.verify(eviction)?;
         let (signer, domain) = (eviction.signer, Eviction::DOMAIN);
-        let revocation = Operation::Revoke(signer);
-        if self.state.roster.is_revoked(signer)
-            || (self.get_orders().iter()).any(|order| order.statement.operation == revocation)
+        if self.is_revoked(signer)
             || ordered.roster.is_revoked(signer)
             || ordered.operator_chain.get_head() != eviction.statement.order
         {
@@ -107,8 +105,8 @@ impl Responder<'_> {
         order: &Signed<RestartOrder>,
         other_orders: &[Signed<RestartOrder>],
     ) -> bool {
-        let is_signed = self.state.operator_chain.verify(order).is_ok()
-            && !self.state.roster.is_revoked(order.signer);
+        let is_signed =
+            self.state.operator_chain.verify(order).is_ok() && !self.is_revoked(order.signer);
         self.is_due(order.statement.epoch) && (is_signed || other_orders.contains(order))
     }
 
@@ -117,7 +115,17 @@ impl Responder<'_> {
         if !self.is_due(restart.order.statement.epoch) {
             return Ok(false);
         }
+        if self.is_revoked(restart.order.signer) {
+            return Err(StateError::Unsupported("restart order"));
+        }
         restart.verify(self.consortium, self.state).map(|_| true)
+    }
+
+    /// Returns whether the log or the order record has revoked `operator`.
+    fn is_revoked(&self, operator: Principal) -> bool {
+        let revocation = Operation::Revoke(operator);
+        self.state.roster.is_revoked(operator)
+            || (self.get_orders().iter()).any(|order| order.statement.operation == revocation)
     }
 
     /// A coordinator that has frozen for a later attempt awaits that attempt's restart.

@@ -41,3 +41,30 @@ fn eviction_that_may_lack_an_order_fails_or_pauses_the_cluster() {
     run.accepts_lost_orders = true;
     assert_eq!(evict_leader(&mut run).round_limit, Some(0));
 }
+
+#[test]
+fn member_without_a_log_refuses_the_restart_of_a_revoked_operator() {
+    let (mut unaware, _) = start_run();
+    evict_leader(&mut unaware);
+    let restart = unaware.replicas[0].restart.clone().unwrap();
+
+    let (mut run, mut cluster) = start_run();
+    let second = create_operator_key(2);
+    let addition = Operation::AddOperator(second);
+    cluster.apply(create_operate_command(&cluster.state, 1_000, addition));
+    let order = create_order(&cluster.state, 1_001, Operation::Revoke(OPERATOR));
+    let revocation = Command::Operate(sign_as(second.get_principal(), order).into());
+    for is_revoked in [false, true] {
+        replicate_log(&mut run, &mut cluster, 1, 0);
+        let consortium = &run.replicas[0].consortium;
+        let responder = proofgate_core::eviction::Responder {
+            consortium,
+            state: &ClusterState::new(consortium),
+            record: &run.world.nodes[0].signer.summarize_record(),
+            restart_epoch: 0,
+            is_suspended: false,
+        };
+        assert_eq!(responder.check_restart(&restart).is_err(), is_revoked);
+        cluster.apply(revocation.clone());
+    }
+}
