@@ -120,6 +120,14 @@ impl Segment {
         !self.has_erasure_started.load(SeqCst) && self.slots.write().remove(&id).is_some()
     }
 
+    /// Stops serving the records for whose slots `is_intact` is false, and returns their number.
+    pub fn retain_records(&self, is_intact: impl Fn(u64) -> bool) -> usize {
+        let slots = self.list_slots().into_iter().map(|(_, slot)| slot);
+        let corrupt_slots = Vec::from_iter(slots.filter(|&slot| !is_intact(slot)));
+        (self.slots.write()).retain(|_, slot| !corrupt_slots.contains(slot));
+        corrupt_slots.len()
+    }
+
     pub fn allocate_slot(&self) -> u64 {
         self.next_slot.fetch_add(1, SeqCst)
     }

@@ -37,8 +37,12 @@ const MAX_PROOF_BATCH_BYTES: usize = 16 << 20;
 pub struct BodyStore {
     directory: PathBuf,
     segments: Mutex<BTreeMap<SegmentName, Arc<Segment>>>,
-    /// The segments that were on the disk at the start, until [`Self::discard_corrupt_proofs`] has read them.
-    unverified: Mutex<BTreeSet<SegmentName>>,
+    /// The rounds that had a segment at the start, until [`Self::discard_corrupt_proofs`] has read them.
+    unverified_rounds: Mutex<BTreeSet<u64>>,
+    /// Held while proofs are copied from their bodies or checked, so that the check misses none.
+    copy_lock: Mutex<()>,
+    /// The segments that have left `segments`, and whose files are not deleted yet.
+    undeleted: Mutex<BTreeSet<SegmentName>>,
     current: tokio::sync::Mutex<Option<Arc<RoundBodies>>>,
     /// The rounds up to this one take no more bodies. It changes only under the lock of `current`.
     certified_count: AtomicU64,
@@ -72,7 +76,9 @@ impl BodyStore {
         let store = Self {
             directory: directory.to_owned(),
             segments: Mutex::default(),
-            unverified: Mutex::default(),
+            unverified_rounds: Mutex::default(),
+            copy_lock: Mutex::default(),
+            undeleted: Mutex::default(),
             current: Default::default(),
             certified_count: AtomicU64::default(),
             proof_lock: Mutex::default(),
@@ -92,7 +98,7 @@ impl BodyStore {
         for entry in fs::read_dir(directory)? {
             if let Some(name) = SegmentName::parse(&entry?.file_name().to_string_lossy()) {
                 store.open_segment(name)?;
-                store.unverified.lock().insert(name);
+                store.unverified_rounds.lock().insert(name.round);
             }
         }
         Ok(Arc::new(store))
@@ -155,33 +161,30 @@ impl BodyStore {
             .any(|(name, segment)| name.round == round && segment.find_slot(id).is_some())
     }
 
-    /// Checks the proofs of `round` that an earlier process has retained against their headers, once.
-    pub async fn discard_corrupt_proofs(&self, round: u64, parameters: Parameters) {
-        let proof_length = Body::get_proof_end(&parameters);
-        let name = SegmentName {
-            round,
-            proof_length,
-            payload_length: proof_length,
-        };
-        let segment = self.segments.lock().get(&name).cloned();
-        let Some(segment) = segment.filter(|_| self.unverified.lock().contains(&name)) else {
+    /// Checks the proofs of `round` against their headers, once, if an earlier process has stored any.
+    pub async fn discard_corrupt_proofs(self: &Arc<Self>, round: u64, parameters: Parameters) {
+        if !self.unverified_rounds.lock().contains(&round) {
             return;
-        };
+        }
+        let (store, proof_length) = (self.clone(), Body::get_proof_end(&parameters));
         let discard = move || {
-            let is_intact = |slot| {
-                let header = segment.read_header(slot).ok().flatten();
-                (header.zip(segment.read_payload(slot, 0..proof_length).ok()))
-                    .is_some_and(|(header, proof)| header.open_proof(&parameters, &proof).is_ok())
-            };
-            let slots = segment.list_slots().into_iter();
-            slots
-                .filter(|&(id, slot)| !is_intact(slot) && segment.discard(id))
-                .count()
+            let _turn = store.copy_lock.lock();
+            let mut segments = store.segments.lock().clone();
+            segments.retain(|name, _| (name.round, name.proof_length) == (round, proof_length));
+            let counts = segments.values().map(|segment| {
+                segment.retain_records(|slot| {
+                    let header = segment.read_header(slot).ok().flatten();
+                    (header.zip(segment.read_payload(slot, 0..proof_length).ok())).is_some_and(
+                        |(header, proof)| header.open_proof(&parameters, &proof).is_ok(),
+                    )
+                })
+            });
+            counts.sum::<usize>()
         };
         let corrupt_count = run_blocking(discard).await;
-        self.unverified.lock().remove(&name);
+        self.unverified_rounds.lock().remove(&round);
         if corrupt_count > 0 {
-            let message = format!("{corrupt_count} retained proofs of round {round} are corrupt");
+            let message = format!("{corrupt_count} stored proofs of round {round} are corrupt");
             self.resources.observer.raise_alarm("corrupt_body", message);
         }
     }
@@ -230,6 +233,11 @@ impl BodyStore {
                 && (name.has_masked_updates() || !proof_rounds.contains(&name.round))
         };
         let obsolete = Vec::from_iter(self.segments.lock().keys().copied().filter(is_obsolete));
+        let undeleted = self.undeleted.lock().clone();
+        for name in undeleted {
+            let store = self.clone();
+            run_blocking(move || store.delete_file(name)).await;
+        }
         for name in obsolete {
             let (store, retains_proofs) = (self.clone(), proof_rounds.contains(&name.round));
             let delete = move || store.delete_segment(name, retains_proofs);
@@ -252,12 +260,27 @@ impl BodyStore {
             }
             self.copy_proofs(name, &segment)?;
         }
-        let _turn = self.proof_lock.lock();
-        match fs::remove_file(&segment.path) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-            _ => self.segments.lock().remove(&name),
-        };
+        let turn = self.proof_lock.lock();
+        self.segments.lock().remove(&name);
+        drop(turn);
+        self.delete_file(name);
         Ok(())
+    }
+
+    /// Deletes the file of a segment, unless that is in use again. A failure does not keep bodies from the node.
+    fn delete_file(&self, name: SegmentName) {
+        let _turn = self.proof_lock.lock();
+        self.undeleted.lock().remove(&name);
+        let is_in_use = self.segments.lock().contains_key(&name);
+        let path = self.directory.join(name.to_file_name());
+        if !is_in_use
+            && let Err(error) = fs::remove_file(&path)
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            self.undeleted.lock().insert(name);
+            let message = format!("cannot delete {}: {error}", path.display());
+            self.resources.observer.raise_alarm("disk_error", message);
+        }
     }
 
     /// Returns whether a write or a read has failed recently, or a write hangs, so that new bodies should go to other nodes.
@@ -292,6 +315,7 @@ impl BodyStore {
     }
 
     fn copy_proofs(&self, name: SegmentName, bodies: &Segment) -> io::Result<()> {
+        let _turn = self.copy_lock.lock();
         let slots = bodies.list_slots();
         for batch in slots.chunks(MAX_PROOF_BATCH_BYTES.div_ceil(name.proof_length)) {
             let mut proofs = Vec::new();

@@ -271,8 +271,33 @@ async fn failed_deletion_is_repeated() {
     fs::create_dir(&path).unwrap();
     node.store.delete_ended(1, &[]).await;
     assert_eq!(*node.faults.alarms.lock(), ["disk_error"]);
+    assert!(!node.store.is_disk_failing());
     fs::remove_dir(&path).unwrap();
     fs::rename(&moved_path, &path).unwrap();
     node.store.delete_ended(1, &[]).await;
     assert!(!path.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn corrupt_proof_of_a_round_that_was_open_at_the_start_is_discarded() {
+    let fixture = Fixture::new(1);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let submission = fixture.create_submission();
+    fixture.upload(&submission, &[&node]).await.unwrap();
+    let path = get_segment_path(&node);
+    for (certified_count, is_corrupt) in [(0, false), (0, true), (1, false), (1, true)] {
+        let directory = (node.directory).with_extension(format!("{certified_count}-{is_corrupt}"));
+        let mut bytes = fs::read(&path).unwrap();
+        bytes[1_000] ^= u8::from(is_corrupt);
+        fs::create_dir(&directory).unwrap();
+        fs::write(directory.join(path.file_name().unwrap()), bytes).unwrap();
+        let (store, _) = fixture
+            .open_store(&directory, AMPLE_MEMORY_BYTES, &node.faults)
+            .await;
+        store.delete_ended(certified_count, &[1]).await;
+        store
+            .discard_corrupt_proofs(1, fixture.context.parameters)
+            .await;
+        assert_eq!(store.has_proof(1, get_id(&submission)), !is_corrupt);
+    }
 }
