@@ -1,21 +1,41 @@
-# A round does not end if every site's link is too thin
+# A round may not end if every site's link is too thin
 
-**Open.** Found by a model tester. With 6 Mbit/s at every site and 2,000,000 parameters, a round had not ended after 270 to 360 s, in three of three runs. 0.3 stalls too, and 50 Mbit/s passes.
+**Partly fixed.** Found by a model tester. With 6 Mbit/s at every node and 2,000,000 parameters, a round had not ended after 270 to 360 s, in three of three runs. 0.3 stalls too, and 50 Mbit/s passes.
 
-**Cause.** Bodies and sums fill the links, so heartbeats and Raft messages are seconds late. Leaders resign or lose elections, often every 10 to 30 s. Each new one has the submissions verified again, and starts with
-a timeout of about 1 s for a fold that needs over 10 s. In one run at 6 Mbit/s, not even the uploads had ended 150 s after the deadline.
+**Causes.** Repeated transfers kept the links full: coordinators received over 170 MB each for 40 MB of bodies. Heartbeats and Raft messages were seconds late, and leaders changed every 10 s. A log of every call showed these causes:
 
-**One part is fixed.** A fold was cancelled whenever a holder had been silent for 0.5 s, however often. Since a fold makes its own holders silent, that could go on for good. The silence now doubles with each such
-replacement (`folding::fold_completes_although_its_holders_are_silent_in_turn`). A second holder that hangs before a fold has succeeded is replaced after 1 s instead of 0.5 s.
-
-That does not cure the stall. These runs had 10 Mbit/s, on a busy machine:
-
-| Code | Time from the deadline to the certificate |
+| Cause | Fix |
 |---|---|
-| Before acceptances [waited for their fold](receipt-before-fold.md) | 107 s |
-| After | No fold within 240 s |
-| After, with the doubling | 194 s; over 240 s, with receipts after 226 s |
+| Coordinators prefetched the mask sums of the empty accepted set, from all peers, and again after each timeout | A set is prefetched only if it has `min_participants`, and no stored body is pending |
+| A late poll moved such a transfer to the leader's relay | It stays while its own connection delivers bytes |
+| Concurrent parts of bodies and of mask sums all reached their timeouts of 10 s and 30 s | The timeouts start again while the link is busy |
+| A verifier hedged each proof after 0.3 s with the whole body, from both holders, and again for each expired lease | The hedge waits for twice the round's longest successful fetch, and leases share a download |
+| Those bodies shared a connection with Raft | They use the connections of the sums |
+| A fold's timeout doubled from 0.6 s up to 18 s, where the fold needed over 25 s | After two timeouts, it gets the time that it needs at 1 Mbit/s |
+| An abandoned fold went on beside its successor, unless that had more participants | Each request cancels the earlier ones |
+| A fold was cancelled whenever a holder had been silent for 0.5 s | That silence doubles with each replacement |
 
-**Not tried.** A new leader could inherit the timeouts, but would then wait up to 20 s for a holder behind a cut link. The elections would remain. To avoid them, bulk transfers would have to yield to Raft.
+Times from the deadline to the certificate, for eight banks, four coordinators and three ingest nodes on a busy machine. Each is one run:
 
-**Test.** `folding::known_issue_fold_of_15_s_completes_within_terms_of_30_s` shows the folds' part, with the elections as its input.
+| Code | 6 Mbit/s | 10 Mbit/s |
+|---|---|---|
+| Before acceptances [waited for their fold](receipt-before-fold.md) | | 107 s |
+| After, with only the last fix | No receipt within 300 s | 194 s; over 240 s |
+| The same with `election_timeout = "5s"` | No receipt within 240 s | |
+| All fixes but those of the prefetch, the relay and the verifiers' hedges | No receipt within 300 s | |
+| All but that of the hedges | 297 s; twice over 520 s | 124 s; 167 s; over 520 s |
+| All | 268 s; 316 s | 124 s |
+
+**Cost.** After two timeouts, a fold waits 160 s at that size for a holder that sends heartbeats and whose reads hang. One slow fetch delays a verifier's hedges for the rest of the round.
+
+## Open
+
+Full links still cause elections, 9 to 12 per round at 6 Mbit/s. Each new leader has the submissions verified again, and starts the fold again. So a round ends only once a term outlasts a fold, and nothing guarantees that.
+
+A leader could decline to resign during a slow fold, but one whose own link makes the folds time out would then stay. Continuing a fold under a new leader would need the same holders and bodies. Neither was tried.
+
+In one of these runs, banks that had moved between congested nodes raised `unreachable_from_banks`.
+
+**Tests.** `folding::known_issue_fold_on_thin_links_survives_elections` shows the open part, with the elections as its input. The fixes have `folding::fold_on_thin_links_*`,
+`folding::fold_completes_although_its_holders_are_silent_in_turn`, `finalization::mask_sums_are_prefetched_only_for_a_set_that_may_be_final`, `recovery::bulk_call_times_out_only_once_the_link_is_idle` and `fetch_state::tests`.
+The relay, the choice of connection and the cancellation have no test of their own.

@@ -25,12 +25,15 @@ use crate::{
     connector::{Connection, open_connection},
     diagnosis::diagnose_connection,
     dial::{BoxError, DialOptions, find_root_cause},
-    keepalive::Traffic,
+    keepalive::{BUSY_BYTES_PER_SECOND, Traffic},
     profile::{Profile, get_profile},
     proxy::ProxyRule,
     upload::send_chunks,
     wire::{self, Message, MessageLimit, MessageReader},
 };
+
+/// Limits a bulk call, since a server can keep the link busy without answering.
+const MAX_BULK_TIMEOUT_COUNT: u32 = 32;
 
 /// A connection or the attempt to open it. The error is the root cause of the failure.
 pub(crate) type SharedConnection =
@@ -146,6 +149,31 @@ impl Client {
         (self.run_call(endpoint, R::PATH, timeout, check_delay, exchange)).await
     }
 
+    /// Calls a procedure with a large response. `timeout` starts again while responses keep this client's link
+    /// busy, since calls that share a thin link would otherwise all time out, however often they are repeated.
+    pub async fn call_bulk<R: Rpc>(
+        &self,
+        endpoint: &Endpoint,
+        request: R,
+        timeout: Duration,
+    ) -> Result<R::Response, Status> {
+        let mut call = pin!(self.call(endpoint, request, timeout * MAX_BULK_TIMEOUT_COUNT));
+        loop {
+            let (_, initial_bytes) = self.get_byte_counts();
+            if let Ok(result) = tokio::time::timeout(timeout, &mut call).await {
+                return result;
+            }
+            let byte_count = self.get_byte_counts().1 - initial_bytes;
+            if (byte_count as f64) < BUSY_BYTES_PER_SECOND * timeout.as_secs_f64() {
+                let message = format!(
+                    "{endpoint} did not respond to {} within {timeout:?}",
+                    R::PATH
+                );
+                return Err(Status::deadline_exceeded(message));
+            }
+        }
+    }
+
     /// Sends `request` and then `chunks`. An early response ends the upload.
     pub async fn upload<R: Rpc>(
         &self,
@@ -224,6 +252,11 @@ impl Client {
     /// Returns the shortest round trip that the connection to `endpoint` has shown, if there is one.
     pub fn find_min_round_trip(&self, endpoint: &Endpoint) -> Option<Duration> {
         Some(*self.find_connection(endpoint)?.min_round_trip.lock())
+    }
+
+    /// Returns whether the connection to `endpoint` has received a byte within `duration`.
+    pub fn has_received_within(&self, endpoint: &Endpoint, duration: Duration) -> bool {
+        (self.find_connection(endpoint)).is_some_and(|it| it.activity.get_silence() < duration)
     }
 
     pub(crate) fn find_connection(&self, endpoint: &Endpoint) -> Option<Arc<Connection>> {

@@ -24,7 +24,7 @@ use tokio::{
 use crate::{pacing::TrafficReporter, socket::read_sent_totals};
 
 /// At this rate, a client's other connections may fill its link: half of the slowest supported link.
-const BUSY_BYTES_PER_SECOND: f64 = 62_500.0;
+pub(crate) const BUSY_BYTES_PER_SECOND: f64 = 62_500.0;
 
 /// When to ping a silent connection and when to abandon it.
 ///

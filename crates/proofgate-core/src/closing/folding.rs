@@ -13,12 +13,16 @@ use crate::{
     BlobRef, NodeRegistry, Principal, SiteId, SubmissionId, WeightClasses,
     decision::{AcceptanceQueue, Decisions},
     state::{Attempt, AttemptStatus, Fold, Phase, Round, RoundCommand},
-    timeouts::{NODE_LOST_TIMEOUT, TICK_INTERVAL},
+    timeouts::{NODE_LOST_TIMEOUT, SUM_WINDOW_BYTES, TICK_INTERVAL},
 };
 
 /// The pause after a failed fold. It doubles with each further failure, as the fold's timeout does.
 const RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_DOUBLING_COUNT: u32 = 5;
+/// After this many folds in a row have timed out, other holders have not helped, and all links may be thin.
+const THIN_LINK_TIMEOUT_COUNT: u32 = 2;
+/// A fold then gets the time that it needs at this many bytes per second.
+const THIN_LINK_RATE: f64 = 125_000.0;
 /// Shares are balanced in steps of this many bodies.
 const SHARE_STEP: usize = 8;
 /// The longest pause between two folds.
@@ -36,6 +40,8 @@ pub struct FoldScheduler {
     previous: Option<(Duration, Duration)>,
     retry_at: Duration,
     consecutive_failure_count: u32,
+    /// The number of those failures that took their whole range timeout.
+    timeout_count: u32,
     /// The number of folds since the latest success that were cancelled for a silent holder.
     replacement_count: u32,
     failure_counts: BTreeMap<Principal, u32>,
@@ -52,6 +58,7 @@ pub struct FoldScheduler {
 
 struct RunningFold {
     started_at: Duration,
+    range_timeout: Duration,
     participant_count: u32,
     decisions: Decisions,
     holders: Vec<Principal>,
@@ -212,6 +219,7 @@ impl FoldScheduler {
             silence_timeout: inputs.health.timeouts.node_suspect
                 * (1 << replacement_count.min(MAX_DOUBLING_COUNT)),
             started_at: now,
+            range_timeout: plan.range_timeout,
             participant_count,
             decisions: plan.decisions.clone(),
             holders: holders.clone().collect(),
@@ -252,6 +260,7 @@ impl FoldScheduler {
                 }
                 self.previous = Some((now, now - running.started_at));
                 (self.consecutive_failure_count, self.needs_recount) = (0, false);
+                self.timeout_count = 0;
                 (self.replacement_count, self.has_holder_failed) = (0, false);
                 (self.failure_periods).retain(|node, _| !running.holders.contains(node));
             }
@@ -271,6 +280,7 @@ impl FoldScheduler {
                 }
                 self.retry_at = now + RETRY_DELAY * self.get_backoff_factor();
                 self.consecutive_failure_count += 1;
+                self.timeout_count += u32::from(now - running.started_at >= running.range_timeout);
             }
         }
     }
@@ -421,6 +431,12 @@ impl FoldScheduler {
             .map_or(Duration::ZERO, |(_, duration)| duration);
         let range_timeout =
             (timeouts.compute_range_timeout(largest_share, sum_length)).max(usual_duration * 2);
+        // In a direct fold, a holder sends one sum to each coordinator, and that receives one from each holder.
+        let sum_count = shares.len().max(round.committee.members.len());
+        let compute_thin_link_time = |length: usize| {
+            Duration::from_secs_f64((sum_count * length) as f64 / THIN_LINK_RATE)
+                * u32::from(self.timeout_count >= THIN_LINK_TIMEOUT_COUNT)
+        };
         let extra_bytes = shares.len().saturating_sub(1) * sum_length;
         let plan = FoldPlan {
             base: base.map(|fold| fold.masked_sum),
@@ -431,10 +447,12 @@ impl FoldScheduler {
             is_direct: self.has_holder_failed
                 || (round.phase != Phase::Open
                     && extra_bytes <= timeouts.compute_round_trip_bytes()),
-            range_timeout: range_timeout * backoff_factor,
+            range_timeout: (range_timeout * backoff_factor)
+                .max(compute_thin_link_time(sum_length.min(SUM_WINDOW_BYTES))),
             timeout: (timeouts.compute_fold_timeout(largest_share, sum_length))
                 .max(range_timeout * 2)
-                * backoff_factor,
+                * backoff_factor
+                + compute_thin_link_time(sum_length) * 2,
         };
         (participant_count >= required_count).then_some(plan)
     }

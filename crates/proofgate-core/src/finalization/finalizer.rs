@@ -13,7 +13,7 @@ use super::{
 use crate::{
     BlobRef, Certificate, CoordinatorId, Endorsed,
     signer::Seal,
-    state::{Phase, Round},
+    state::{AttemptStatus, Phase, Round},
     timeouts::{AUDIT_RETRY_DELAY, RETRY_DELAY, Timeouts, compute_prefetch_delay},
 };
 
@@ -309,7 +309,9 @@ impl Finalizer {
             });
         let sum_length = round.to_context().parameters.get_masked_update_len();
         let stable_at = prefetch.summed_at + compute_prefetch_delay(sum_length);
-        if prefetch.plan.is_none() && (round.is_complete() || self.has_passed(stable_at, now)) {
+        if prefetch.plan.is_none()
+            && (round.is_complete() || (self.has_passed(stable_at, now) && may_be_final(round)))
+        {
             let holders = self.order_holders(round, inputs.down_members);
             let set = (seal, &foreign_subsets[..]);
             prefetch.plan = Some(ReleasePlan::new(&round.committee, set, &holders, now));
@@ -399,6 +401,14 @@ impl Finalizer {
         }
         now >= time
     }
+}
+
+/// Returns whether the accepted set is large enough to be sealed, and no stored body is about to join it.
+/// Otherwise its mask sums would only take the links from the folds.
+fn may_be_final(round: &Round) -> bool {
+    round.ledger.get_accepted_count() >= round.announcement.statement.min_participants
+        && (round.list_needed_bodies())
+            .all(|it| it.status != AttemptStatus::Pending || it.holders.is_empty())
 }
 
 /// Returns the masked sum of the complete accepted set, once the log has it. It is then durable on a majority.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use proofgate_core::{finalization::*, signer::*, state::*, timeouts::*, *};
 
 use crate::{
-    closing::start_cluster,
+    closing::{start_cluster, start_cluster_with},
     support::{cluster::*, *},
 };
 
@@ -22,7 +22,10 @@ struct Scenario {
 
 impl Scenario {
     fn start() -> Self {
-        let mut cluster = start_cluster(20_000);
+        Self::close_round(start_cluster(20_000))
+    }
+
+    fn close_round(mut cluster: Cluster) -> Self {
         cluster.close();
         let round = cluster.get_round();
         let (batches, subsets) = (0..2, round.committee.list_subsets().into_iter().zip(0..));
@@ -150,6 +153,27 @@ fn seal_waits_for_a_durable_sum_and_every_request_precedes_it() {
     assert!(scenario.find_computation().is_none());
     scenario.collect_seal(CoordinatorId(3));
     assert!(scenario.find_computation().is_some() && scenario.now.is_zero());
+}
+
+#[test]
+fn mask_sums_are_prefetched_only_for_a_set_that_may_be_final() {
+    for (is_stored, min_participants, expected) in
+        [(false, 2, true), (true, 2, false), (false, 3, false)]
+    {
+        let mut cluster = start_cluster_with(RoundSettings {
+            min_participants: Some(min_participants),
+            ..create_settings()
+        });
+        let submission = cluster.prepare_valid(2);
+        cluster.submit(&submission);
+        for node in (1..=2).filter(|_| is_stored) {
+            cluster.report_body(node, &submission, BodyReport::Stored);
+        }
+        let mut scenario = Scenario::close_round(cluster);
+        scenario.advance_to_wake_time();
+        let is_fetch = |task: &Task| matches!(task, Task::FetchCiphertext(_));
+        assert_eq!(scenario.running.iter().any(is_fetch), expected);
+    }
 }
 
 #[test]

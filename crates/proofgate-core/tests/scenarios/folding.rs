@@ -1,6 +1,6 @@
 //! Folds: the leader's scheduler, and what a fold in the log protects.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use proofgate_core::{closing::*, decision::*, state::*, timeouts::*, *};
 
@@ -239,19 +239,32 @@ fn fold_completes_although_its_holders_are_silent_in_turn() {
     assert!(Scenario::start().run_slow_folds(Duration::from_secs(5), delay_heartbeats));
 }
 
-/// Full links also cause elections, and each leader starts with the shortest timeouts.
-#[test]
-#[should_panic(expected = "known issue: no fold completes on thin links")]
-fn known_issue_fold_of_15_s_completes_within_terms_of_30_s() {
-    let fold_duration = Duration::from_secs(15);
-    assert!(Scenario::start().run_slow_folds(fold_duration, |_| ()));
-    let change_leader = |scenario: &mut Scenario| {
-        if scenario.leader.now.as_millis().is_multiple_of(30_000) {
+/// Runs folds of 2,000,000 coordinates that each need 60 s, as on 6 Mbit/s. Returns whether one has completed.
+fn run_folds_on_thin_links(term_ms: u128) -> bool {
+    let mut scenario = Scenario::start();
+    let round = scenario.cluster.state.round.as_mut().unwrap();
+    Arc::make_mut(&mut round.announcement)
+        .statement
+        .plan
+        .dimension = 2_000_000;
+    scenario.run_slow_folds(Duration::from_secs(60), |scenario| {
+        if scenario.leader.now.as_millis().is_multiple_of(term_ms) {
             scenario.scheduler = FoldScheduler::default();
         }
-    };
+    })
+}
+
+#[test]
+fn fold_on_thin_links_completes_within_a_term_that_is_little_longer() {
+    assert!(run_folds_on_thin_links(65_000));
+}
+
+/// Full links also cause elections, and each leader starts the fold again.
+#[test]
+#[should_panic(expected = "known issue: no fold completes on thin links")]
+fn known_issue_fold_on_thin_links_survives_elections() {
     assert!(
-        Scenario::start().run_slow_folds(fold_duration, change_leader),
+        run_folds_on_thin_links(30_000),
         "known issue: no fold completes on thin links"
     );
 }

@@ -24,17 +24,23 @@ use crate::{
     view::is_up,
 };
 
+/// A leader that requests a fold has abandoned its earlier ones, except for the base. Requests can be
+/// reordered, so this many of those are kept all the same.
+const KEPT_UNLOGGED_COUNT: usize = 2;
+
 pub(super) struct FoldStore {
     client: Client,
     replica: Arc<Replica>,
     leader_connection: Arc<LeaderConnection>,
     blobs: Arc<BlobStore>,
-    /// The folds in the index on the disk.
+    /// The folds in the index on the disk, the latest write last.
     stored: Mutex<Vec<IndexedFold>>,
+    /// Keeps a sum from being written again while it is deleted as abandoned.
+    deletion_lock: tokio::sync::Mutex<()>,
     /// Signals the end of a write, which can follow the end of its round.
     write_ended: Notify,
-    /// The round and the participant count of the latest request.
-    requested: watch::Sender<(u64, u32)>,
+    /// The nonce of the latest request.
+    requested: watch::Sender<u64>,
 }
 
 impl FoldStore {
@@ -51,6 +57,7 @@ impl FoldStore {
             leader_connection,
             blobs,
             stored: Mutex::new(stored),
+            deletion_lock: tokio::sync::Mutex::default(),
             write_ended: Notify::new(),
             requested: watch::Sender::default(),
         }))
@@ -78,7 +85,7 @@ impl FoldStore {
             return Err(Status::invalid_argument(message));
         }
         let round = self.leader_connection.get_round(request.job.round).await?;
-        // A request cancels every fold with fewer participants.
+        // A request cancels every earlier fold.
         let (_, leader) = self.replica.get_leadership();
         if leader.map(Into::into) != Some(peer.principal) {
             return Err(to_retry(format!("{} is not the leader", peer.principal)));
@@ -113,13 +120,12 @@ impl FoldStore {
             let permit = self.blobs.reserve_write(encoded.len() as u64).await;
             Ok((encoded, permit.map_err(|_| FoldError::NoMajority)?))
         };
-        let position = (request.job.round, request.participant_count);
-        self.requested.send_replace(position);
+        self.requested.send_replace(request.job.nonce);
         let mut requests = self.requested.subscribe();
         // Otherwise the folds that a slow coordinator has not finished would pile up on its link or its disk.
         let (encoded, permit) = tokio::select! {
             computed = fold => computed?,
-            _ = requests.wait_for(|&latest| latest > position) => return Err(FoldError::NoMajority),
+            _ = requests.wait_for(|&latest| latest != request.job.nonce) => return Err(FoldError::NoMajority),
         };
         // A lying leader chooses these bytes. Deleting them must not delete a result of this round.
         if Participants::decode(&encoded).is_ok()
@@ -137,6 +143,7 @@ impl FoldStore {
             round: request.job.round,
             fold,
         };
+        self.delete_abandoned(indexed, request.base).await;
         failpoint::wait_while_armed("fold_write").await;
         let (written, listed) = tokio::join!(
             self.blobs.write_reserved(blob, encoded, permit),
@@ -184,14 +191,44 @@ impl FoldStore {
             let superseded: Vec<_> = (self.stored.lock())
                 .extract_if(.., |it| it.get_position() < position)
                 .collect();
-            for indexed in superseded {
-                // A forged fold can also equal a result of an earlier round.
-                if !self.blobs.is_public(indexed.fold.masked_sum) {
-                    self.blobs.remove_blob(indexed.fold.masked_sum).await;
-                }
-                let blobs = self.blobs.clone();
-                _ = run_blocking(move || indexed.remove_file(blobs.get_directory())).await;
+            self.delete_folds(superseded).await;
+        }
+    }
+
+    /// Deletes the sums that have not reached the log, before `next` is written on top of `base`. While no
+    /// majority stores a fold, each further body would otherwise leave another sum on the disk.
+    async fn delete_abandoned(&self, next: IndexedFold, base: Option<BlobRef>) {
+        let _guard = self.deletion_lock.lock().await;
+        let Some(logged) = (self.replica.applied).inspect_round(next.round, find_logged_fold)
+        else {
+            return;
+        };
+        let needed = [
+            base,
+            logged.map(|it| it.masked_sum),
+            Some(next.fold.masked_sum),
+        ];
+        let abandoned = {
+            let mut stored = self.stored.lock();
+            // It is listed again after its write.
+            stored.retain(|it| *it != next);
+            let unlogged = (stored.iter().filter(|it| it.round == next.round))
+                .map(|it| it.fold.masked_sum)
+                .filter(|&sum| !needed.contains(&Some(sum)));
+            let sums = Vec::from_iter(unlogged.rev().skip(KEPT_UNLOGGED_COUNT));
+            Vec::from_iter(stored.extract_if(.., |it| sums.contains(&it.fold.masked_sum)))
+        };
+        self.delete_folds(abandoned).await;
+    }
+
+    async fn delete_folds(&self, folds: Vec<IndexedFold>) {
+        for indexed in folds {
+            // A forged fold can also equal a result of an earlier round.
+            if !self.blobs.is_public(indexed.fold.masked_sum) {
+                self.blobs.remove_blob(indexed.fold.masked_sum).await;
             }
+            let blobs = self.blobs.clone();
+            _ = run_blocking(move || indexed.remove_file(blobs.get_directory())).await;
         }
     }
 }

@@ -6,9 +6,9 @@ use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, future::join_all};
 use proofgate_core::{Body, Header, Principal, timeouts::CALL_TIMEOUT};
 use proofgate_proof::RoundContext;
-use proofgate_transport::{Endpoint, Status, call_hedged};
+use proofgate_transport::{Endpoint, Rpc, Status, call_hedged};
 
-use super::check::Proof;
+use super::{check::Proof, fetch_state::FetchState};
 use crate::{
     node::{Node, run_computation},
     rpc::{FetchProofs, FetchedProof, LeasedSubmission, ReadBody},
@@ -41,6 +41,7 @@ pub(super) fn check_projected(
 
 pub(super) struct Fetcher<'a> {
     pub node: &'a Node,
+    pub state: &'a FetchState,
     pub view: &'a View,
     pub context: &'a Arc<RoundContext>,
 }
@@ -73,7 +74,7 @@ impl Fetcher<'_> {
 
     fn compute_hedge_delay(&self, body_count: usize) -> Duration {
         let byte_count = body_count * Body::get_length(&self.context.parameters);
-        MIN_HEDGE_DELAY
+        MIN_HEDGE_DELAY.max(self.state.get_min_hedge_delay(self.context.round))
             + 2 * self.view.get_timeouts().round_trip
             + Duration::from_secs_f64(byte_count as f64 / MIN_FETCH_RATE)
     }
@@ -83,6 +84,16 @@ impl Fetcher<'_> {
         Ok(&ingest
             .ok_or_else(|| Status::unavailable(format!("{holder} is not in the view")))?
             .endpoint)
+    }
+
+    async fn call_holder<R: Rpc>(
+        &self,
+        holder: Principal,
+        request: R,
+    ) -> Result<R::Response, Status> {
+        let call =
+            (self.node.sum_client).call_bulk(self.find_endpoint(holder)?, request, CALL_TIMEOUT);
+        self.state.measure_fetch(self.context.round, call).await
     }
 
     async fn fetch_projected(
@@ -95,11 +106,7 @@ impl Fetcher<'_> {
             round: self.context.round,
             submissions: headers().map(|header| header.compute_id()).collect(),
         };
-        let proofs = self
-            .node
-            .client
-            .call(self.find_endpoint(source)?, request, CALL_TIMEOUT)
-            .await?;
+        let proofs = self.call_holder(source, request).await?;
         let check = |(header, proof)| check_projected(self.context, header, source, proof);
         Ok(headers().zip(proofs).map(check).collect())
     }
@@ -111,10 +118,12 @@ impl Fetcher<'_> {
             .into_iter()
             .map(|holder| self.download_body(holder, submission)))
         .collect();
-        let bytes = call_hedged(attempts, 1, self.compute_hedge_delay(1))
-            .await
-            .ok()?
-            .pop()?;
+        let download = async {
+            let mut bodies = call_hedged(attempts, 1, self.compute_hedge_delay(1)).await?;
+            Ok(bodies.swap_remove(0))
+        };
+        let id = submission.header.statement.compute_id();
+        let bytes = self.state.share_download(id, download).await.ok()?;
         let (bank, projection) = (submission.header.statement.bank, None);
         Some((
             self.node.principal,
@@ -140,11 +149,7 @@ impl Fetcher<'_> {
                 submission: header.statement.compute_id(),
                 offset: body.len() as u64,
             };
-            let range = self
-                .node
-                .client
-                .call(self.find_endpoint(holder)?, request, CALL_TIMEOUT)
-                .await?;
+            let range = self.call_holder(holder, request).await?;
             if range.len() != ReadBody::RANGE_BYTES.min(length - body.len()) {
                 return Err(Status::data_loss(format!(
                     "{holder} sent a range of the wrong length"

@@ -75,6 +75,7 @@ impl Verifier {
         let round = self.leader_connection.get_round(number).await?;
         let fetcher = Fetcher {
             node: &self.node,
+            state: &self.fetch_state,
             view: &self.leader_connection.get_state().view,
             context: &round.context,
         };

@@ -4,6 +4,7 @@
 mod check;
 mod child;
 mod fetch;
+mod fetch_state;
 mod holders;
 mod leases;
 mod pool;
@@ -74,6 +75,7 @@ pub(crate) struct Verifier {
     holder_pool: ProofPool,
     /// Leases have their own threads. One that waited behind another proof's hang would count as its cause.
     lease_pool: ProofPool,
+    fetch_state: fetch_state::FetchState,
     thread_count: usize,
     hang_detected: Arc<Notify>,
 }
@@ -101,6 +103,7 @@ impl Verifier {
             leader_connection: leader_connection.clone(),
             incarnation: rand::random(),
             holder_pool: start_pool(),
+            fetch_state: Default::default(),
             lease_pool: start_pool(),
             thread_count,
             hang_detected,

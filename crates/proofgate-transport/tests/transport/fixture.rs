@@ -49,6 +49,7 @@ define_rpc!(GetRuntimeId() -> Bytes as BytesValue, &Role::ALL, 64);
 define_rpc!(Administer() -> () as Empty, &[Role::Operator], 64);
 define_rpc!(Generate(usize) -> Bytes as BytesValue, &Role::ALL, 64);
 define_rpc!(Fail(Option<String>) -> () as Empty, &Role::ALL, 1 << 20);
+define_rpc!(Hang() -> () as Empty, &Role::ALL, 64);
 define_rpc!(Unrouted() -> () as Empty, &Role::ALL, 64);
 // Waits until the gate is open, then returns the digest of at most this many chunks.
 define_rpc!(Store(usize) -> Digest as BytesValue, &Role::ALL, 64);
@@ -217,6 +218,7 @@ pub fn start_server(identity: Identity, address: SocketAddr, limits: BankLimits)
         .route(&state, async |_, _, Fail(message)| {
             Err(Status::aborted(message.expect("a message")))
         })
+        .route(&state, async |_, _, Hang()| std::future::pending().await)
         .route_upload(&state, store_chunks);
     let authorizer_state = state.clone();
     let authorizer: Authorizer =

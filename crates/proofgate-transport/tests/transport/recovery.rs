@@ -44,6 +44,27 @@ async fn disconnect_fails_running_calls_and_permits_new_ones() {
 }
 
 #[tokio::test]
+async fn bulk_call_times_out_only_once_the_link_is_idle() {
+    let (consortium, server) = start_default_server();
+    let (client, timeout) = (consortium.create_client(NODE), Duration::from_secs(2));
+    client.connect(&server.endpoint, TIMEOUT).await.unwrap();
+    let mut call = std::pin::pin!(client.call_bulk(&server.endpoint, Hang(), timeout));
+    let fill_link = async {
+        loop {
+            server
+                .call(&client, Echo(generate_bytes(200_000)))
+                .await
+                .unwrap();
+        }
+    };
+    tokio::select! {
+        result = &mut call => panic!("the call ended with {result:?} on a busy link"),
+        _ = tokio::time::timeout(timeout * 3 / 2, fill_link) => {}
+    }
+    assert_status(call.await, Code::DeadlineExceeded, &["within 2s"]);
+}
+
+#[tokio::test]
 async fn restarted_server_is_reachable_on_the_next_call() {
     let (consortium, mut server) = start_default_server();
     server.state.is_gate_closed.send_replace(true);

@@ -171,6 +171,35 @@ async fn fold_that_only_a_minority_has_stored_accepts_nothing() {
     cluster.assert_no_exits();
 }
 
+/// Each further body makes the leader request another sum, which only one coordinator can write.
+#[tokio::test]
+async fn folds_that_no_majority_stores_do_not_accumulate() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    let round = cluster.open_round().await;
+    let (honest, coordinators) = (round.prove_honest(), cluster.list_leader_first().await);
+    for &follower in &coordinators[1..] {
+        cluster.arm_failpoint(follower, "blob_write", "fail");
+    }
+    let count_folds = |prefix: &str| {
+        let entries = std::fs::read_dir(cluster.get_data_path(coordinators[0]).join("blobs"));
+        let names = entries.unwrap().map(|entry| entry.unwrap().file_name());
+        names
+            .filter(|name| name.to_string_lossy().starts_with(prefix))
+            .count()
+    };
+    for (index, submissions) in honest.chunks(1).enumerate() {
+        round.store_bodies(submissions).await;
+        let prefix = format!(".fold-1-{}-", index + 1);
+        wait_until("a further fold", async || count_folds(&prefix) > 0).await;
+    }
+    assert_eq!(count_folds(".fold-"), 3);
+    cluster.disarm_failpoint(coordinators[1], "blob_write");
+    cluster.disarm_failpoint(coordinators[2], "blob_write");
+    round.expect_receipts(&honest).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
 #[tokio::test]
 async fn bank_that_is_revoked_after_its_acceptance_gets_the_receipt() {
     let cluster = Cluster::start(Setup::new(3, 0)).await;

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use proofgate_core::{
     Certificate, CoordinatorId, Signed,
     signer::{ReleaseKey, Seal},
-    timeouts::{POLL_TIMEOUT, RELEASE_TIMEOUT},
+    timeouts::{COORDINATOR_POLL_INTERVAL, NODE_DOWN_TIMEOUT, POLL_TIMEOUT, RELEASE_TIMEOUT},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Endpoint, Peer, Rpc, Status};
+use tokio::time::sleep;
 
 use crate::{
     leader_connection::LeaderConnection,
@@ -123,10 +124,25 @@ pub(super) async fn call_or_relay<R: Relayable>(
     request: R,
 ) -> Result<R::Response, Status> {
     let member = CoordinatorId(callee.principal.id);
+    let is_bulk = R::PATH == EncryptMaskSum::PATH;
+    let call = async {
+        match is_bulk {
+            true => client.call_bulk(callee, request.clone(), R::TIMEOUT).await,
+            false => client.call(callee, request.clone(), R::TIMEOUT).await,
+        }
+    };
+    let wait_for_cut_link = async {
+        leader_connection.wait_for_cut_link(member).await;
+        // A mask sum that fills a thin link delays the polls on it.
+        while is_bulk && client.has_received_within(callee, NODE_DOWN_TIMEOUT) {
+            sleep(COORDINATOR_POLL_INTERVAL).await;
+            leader_connection.wait_for_cut_link(member).await;
+        }
+    };
     tokio::select! {
         biased;
-        () = leader_connection.wait_for_cut_link(member) => {}
-        result = client.call(callee, request.clone(), R::TIMEOUT) => return result,
+        () = wait_for_cut_link => {}
+        result = call => return result,
     }
     let request = request.into_relayed();
     let response = leader_connection.call_leader(RelayCall { member, request }, R::TIMEOUT);

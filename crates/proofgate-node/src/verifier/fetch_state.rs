@@ -1,0 +1,101 @@
+//! What the concurrent leases of one verifier share, so that they do not fill a thin link with repeated bodies.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use proofgate_core::SubmissionId;
+use proofgate_transport::Status;
+use tokio::{sync::OnceCell, time::Instant};
+
+#[derive(Default)]
+pub(super) struct FetchState {
+    /// The latest round, and the duration of its longest fetch that has succeeded.
+    longest_fetch: Mutex<(u64, Duration)>,
+    /// The downloads in progress. A lease that expires during one may be granted to this verifier again.
+    downloads: Mutex<HashMap<SubmissionId, Weak<OnceCell<Bytes>>>>,
+}
+
+impl FetchState {
+    /// Runs `fetch`, and records its duration if it succeeds. One slow holder loses to its hedge, and does not count.
+    pub async fn measure_fetch<T>(
+        &self,
+        round: u64,
+        fetch: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
+        let start = Instant::now();
+        let response = fetch.await?;
+        let mut longest = self.longest_fetch.lock();
+        *longest = (round, start.elapsed()).max(*longest);
+        Ok(response)
+    }
+
+    /// Returns the time within which a fetch of `round` is not unusually slow.
+    pub fn get_min_hedge_delay(&self, round: u64) -> Duration {
+        let (latest_round, duration) = *self.longest_fetch.lock();
+        duration * 2 * u32::from(latest_round == round)
+    }
+
+    /// Returns the body of `id` from a download in progress, or else from `download`.
+    pub async fn share_download(
+        &self,
+        id: SubmissionId,
+        download: impl Future<Output = Result<Bytes, Status>>,
+    ) -> Result<Bytes, Status> {
+        let cell = {
+            let mut downloads = self.downloads.lock();
+            downloads.retain(|_, cell| cell.strong_count() > 0);
+            let cell = downloads
+                .get(&id)
+                .and_then(Weak::upgrade)
+                .unwrap_or_default();
+            downloads.insert(id, Arc::downgrade(&cell));
+            cell
+        };
+        cell.get_or_try_init(|| download).await.cloned()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofgate_core::{BankId, Digest};
+    use tokio::time::sleep;
+
+    use super::*;
+
+    async fn download_after(seconds: u64, body: Option<&'static str>) -> Result<Bytes, Status> {
+        sleep(Duration::from_secs(seconds)).await;
+        body.map(Bytes::from)
+            .ok_or_else(|| Status::not_found("no body"))
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hedge_delay_follows_the_longest_success_of_the_round() {
+        let state = FetchState::default();
+        for (seconds, body) in [(3, Some("body")), (10, None), (1, Some("body"))] {
+            _ = state.measure_fetch(1, download_after(seconds, body)).await;
+        }
+        assert_eq!(state.get_min_hedge_delay(1), Duration::from_secs(6));
+        assert_eq!(state.get_min_hedge_delay(2), Duration::ZERO);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn concurrent_download_is_shared_unless_it_fails() {
+        let state = FetchState::default();
+        let id = SubmissionId {
+            bank: BankId(1),
+            digest: Digest::default(),
+        };
+        for (first_body, expected) in [(Some("first"), "first"), (None, "second")] {
+            let (_, second) = tokio::join!(
+                state.share_download(id, download_after(5, first_body)),
+                state.share_download(id, download_after(1, Some("second")))
+            );
+            assert_eq!(second.unwrap(), expected);
+        }
+    }
+}
