@@ -50,7 +50,6 @@ mod timing;
 mod update;
 mod upload;
 mod upload_flow;
-mod upload_probe;
 mod upload_record;
 mod upload_targets;
 

@@ -25,8 +25,7 @@ use tokio::{
 use crate::{
     Session,
     failover::compute_backoff,
-    upload_flow::{BodyWindow, CallProgress, PathSamplers, compute_idle_timeout},
-    upload_probe::probe_path,
+    upload_flow::{BodyWindow, CallProgress, RateSampler, compute_idle_timeout},
     upload_record::UploadRecord,
     upload_targets::{NextStep, UploadTargets},
 };
@@ -68,8 +67,6 @@ struct BankUpload<'a> {
     state: Mutex<UploadState>,
     /// Wakes the loop that starts and stops calls.
     changed: Notify,
-    /// A node whose path is too slow, but not the first such, and its rate in bytes per second.
-    slow_path: watch::Sender<Option<(Principal, f64)>>,
 }
 
 struct UploadState {
@@ -149,14 +146,9 @@ impl Session {
                 blocked_connection_count: 0,
             }),
             changed: Notify::new(),
-            slow_path: watch::Sender::default(),
         };
         record.lock().begin_upload();
-        let log_index = tokio::select! {
-            biased;
-            result = upload.run_calls() => result?,
-            never = upload.probe_further_paths() => match never {},
-        };
+        let log_index = upload.run_calls().await?;
         record.lock().set_holders(Vec::new());
         Ok(log_index)
     }
@@ -256,25 +248,6 @@ impl BankUpload<'_> {
         }
     }
 
-    /// Whenever `slow_path` is set, measures the other paths in turn, and moves the upload to a fast one.
-    async fn probe_further_paths(&self) -> Infallible {
-        let mut slow_paths = self.slow_path.subscribe();
-        loop {
-            _ = slow_paths.changed().await;
-            let Some((node, rate)) = *slow_paths.borrow_and_update() else {
-                continue;
-            };
-            let (_, coordinator) = self.session.list_coordinators(None).swap_remove(0);
-            let find_target =
-                || (self.state.lock().targets).find_unprobed(node, coordinator.principal);
-            while let Some(target) = find_target() {
-                let is_fast = probe_path(&self.session.0.client, &target, rate).await;
-                tracing::debug!(%node, %target, is_fast, "probed a further path of an upload");
-                (self.state.lock().targets).record_probe(node, target.principal, is_fast);
-            }
-        }
-    }
-
     fn is_running(&self, node: Principal) -> bool {
         self.state.lock().targets.is_running(node)
     }
@@ -282,10 +255,10 @@ impl BankUpload<'_> {
     /// Calls `target` until it answers with a result or an error, on as many connections as that takes.
     async fn call_until_answered(&self, target: Endpoint) -> (Principal, Result<u64, Status>) {
         let (node, mut failure_count) = (target.principal, 0);
-        let mut samplers = PathSamplers::default();
+        let mut sampler = RateSampler::default();
         loop {
             let (started_at, progress) = (Instant::now(), watch::Sender::default());
-            let result = self.call_once(&target, &progress, &mut samplers).await;
+            let result = self.call_once(&target, &progress, &mut sampler).await;
             let request = Upload::new(self.header.clone(), self.body.len() as u64);
             (self.session).observe(&target, started_at.into(), &request, &result);
             match result {
@@ -311,7 +284,7 @@ impl BankUpload<'_> {
         &self,
         target: &Endpoint,
         progress: &watch::Sender<CallProgress>,
-        samplers: &mut PathSamplers,
+        sampler: &mut RateSampler,
     ) -> Result<UploadStatus, Status> {
         let (client, node) = (&self.session.0.client, target.principal);
         let is_first = {
@@ -364,21 +337,8 @@ impl BankUpload<'_> {
             let window = self.get_body_window(end_offset);
             let (targets, mut record) = (&mut self.state.lock().targets, self.record.lock());
             let is_too_slow = window.is_some_and(|window| {
-                (samplers.for_move).record_status(
-                    &latest,
-                    byte_count,
-                    (window, record.slow_path_count),
-                    now,
-                )
+                sampler.record_status(&latest, byte_count, (window, record.slow_path_count), now)
             });
-            let needs_probe = window.is_some_and(|window| {
-                (samplers.for_probe).record_status(&latest, byte_count, (window, 0), now)
-                    && window.is_probe_due()
-            });
-            if needs_probe && record.slow_path_count > 0 {
-                let rate = samplers.for_probe.get_latest_rate();
-                self.slow_path.send_replace(rate.map(|rate| (node, rate)));
-            }
             if is_too_slow && targets.record_slow_path(node) {
                 tracing::debug!(%node, end_offset, "the path of an upload is too slow");
                 record.slow_path_count += 1;

@@ -46,8 +46,6 @@ struct Target {
     is_fallback: bool,
     /// Whether the body would miss its window on the path to the node.
     is_too_slow: bool,
-    /// Whether a test transfer to the node was fast, if there has been one.
-    is_fast: Option<bool>,
     /// The number of errors since the node last gained a lead's worth of bytes, and its bytes at the latest one.
     failures: (u32, u64),
     state: CallState,
@@ -146,15 +144,9 @@ impl UploadTargets {
             stall_times.len() >= FALLBACK_INDEX
                 && self.targets[index].endpoint.principal == coordinator
         };
-        let get_rank = |&index: &usize| {
-            let target = &self.targets[index];
-            (
-                target.is_too_slow,
-                target.is_fast != Some(true),
-                !is_due(index),
-            )
-        };
-        let Some(index) = idle.min_by_key(get_rank) else {
+        let Some(index) =
+            idle.min_by_key(|&index| (self.targets[index].is_too_slow, !is_due(index)))
+        else {
             // A node that has answered with an error may have recovered, which a new upload finds out.
             let has_failure = self
                 .targets
@@ -206,28 +198,6 @@ impl UploadTargets {
     pub fn record_slow_path(&mut self, node: Principal) -> bool {
         (self.find_running(node))
             .is_some_and(|index| !std::mem::replace(&mut self.targets[index].is_too_slow, true))
-    }
-
-    /// Finds the next node to measure while the upload is at `slow_node`. Of the fallbacks, that is only `coordinator`.
-    pub fn find_unprobed(&self, slow_node: Principal, coordinator: Principal) -> Option<Endpoint> {
-        (self.find_running(slow_node)).filter(|&index| !self.targets[index].is_too_slow)?;
-        let target = self.targets.iter().find(|it| {
-            it.state == CallState::Idle
-                && !it.is_too_slow
-                && it.is_fast.is_none()
-                && (!it.is_fallback || it.endpoint.principal == coordinator)
-        })?;
-        Some(target.endpoint.clone())
-    }
-
-    /// Records the test transfer to `node`. If it `is_fast`, the upload leaves `slow_node` for it.
-    pub fn record_probe(&mut self, slow_node: Principal, node: Principal, is_fast: bool) {
-        if let Some(target) = (self.targets.iter_mut()).find(|it| it.endpoint.principal == node) {
-            target.is_fast = Some(is_fast);
-        }
-        if is_fast {
-            self.record_slow_path(slow_node);
-        }
     }
 
     /// Records a status of `node`, and stops the calls that it makes unnecessary.
@@ -329,11 +299,7 @@ impl UploadTargets {
     pub fn list_unreachable(&self, callee: Principal, now: Instant) -> Vec<Principal> {
         let preferred = (self.targets.iter()).take_while(|it| it.endpoint.principal != callee);
         let stalled = preferred.filter(|it| it.get_stall_time().is_some_and(|time| time <= now));
-        // A node outside the placement takes the body only if this list has a node.
-        let is_fast_fallback = (self.targets.iter()).any(|it| {
-            it.endpoint.principal == callee && it.is_fallback && it.is_fast == Some(true)
-        });
-        let unreachable = stalled.filter(|it| !it.is_too_slow || is_fast_fallback);
+        let unreachable = stalled.filter(|it| !it.is_too_slow);
         unreachable.map(|it| it.endpoint.principal).collect()
     }
 
@@ -391,7 +357,6 @@ impl Target {
             held_bytes,
             is_fallback,
             is_too_slow: false,
-            is_fast: None,
             failures: (0, 0),
             state: CallState::Idle,
         }
@@ -585,27 +550,6 @@ mod tests {
         targets.record_status(other, create_credit(0), &[], now);
         let calls = list_calls(&nodes, &mut targets, now);
         assert_eq!(Vec::from_iter(calls.iter().map(|it| it.0)), [2, 5, 3, 4, 0]);
-    }
-
-    #[test]
-    fn slow_path_is_left_only_for_a_probed_node_that_is_fast() {
-        for is_fast in [false, true] {
-            let ((nodes, mut targets), start) = (create_targets(), Instant::now());
-            let [holder, coordinator] = [0, 5].map(|index| nodes[index].principal);
-            targets.choose_next_step(coordinator, start);
-            for index in [1, 2, 3, 5] {
-                let target = targets.find_unprobed(holder, coordinator).unwrap();
-                assert_eq!(target, nodes[index]);
-                targets.record_probe(holder, target.principal, is_fast && index == 5);
-            }
-            assert_eq!(targets.find_unprobed(holder, coordinator), None);
-            let now = start + STALL_TIMEOUT;
-            targets.record_status(holder, create_credit(1_000), &[], now);
-            let step = targets.choose_next_step(coordinator, now);
-            assert_eq!(step == NextStep::Call(nodes[5].clone()), is_fast);
-            let expected = Vec::from_iter(is_fast.then_some(holder));
-            assert_eq!(targets.list_unreachable(coordinator, now), expected);
-        }
     }
 
     #[test]

@@ -15,8 +15,6 @@ enum PathFault {
     Congestion,
     /// The bank's first node is unreachable, and the path to its second is congested.
     CongestionAfterMove,
-    /// Only the paths to the coordinators, which are not in the placement, are fast.
-    CongestionOfIngestNodes,
 }
 
 define_tests! {
@@ -24,24 +22,18 @@ define_tests! {
     upload_leaves_a_path_that_is_too_slow_for_the_body_window: leave_path(PathFault::Congestion);
     upload_leaves_a_path_that_drops_large_packets: leave_path(PathFault::BlackHoleDuringCall);
     upload_that_has_moved_leaves_a_path_that_is_too_slow: leave_path(PathFault::CongestionAfterMove);
-    upload_leaves_a_second_slow_path: leave_path(PathFault::CongestionOfIngestNodes);
 }
 
 /// The clock is held. The congested path needs 20 s for the body, whose window ends after about 7 s.
 async fn leave_path(fault: PathFault) {
     let mut setup = Setup::new(3, 3);
-    // Two slow paths and a test transfer on a third take more bytes than one path.
-    let dimension = match fault {
-        PathFault::CongestionOfIngestNodes => 900_000,
-        _ => 300_000,
-    };
-    (setup.dimension, setup.settings.duration) = (dimension, Duration::from_secs(1));
+    (setup.dimension, setup.settings.duration) = (300_000, Duration::from_secs(1));
     let cluster = Cluster::start(setup).await;
     cluster.open_round().await;
     let link = BankLink::start().await;
     let bank = link.open_bank(&cluster, 1);
     let round = bank.await_next_round().await.unwrap();
-    let prepared = bank.prepare(&round, vec![1_i16; dimension]).await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16; 300_000]).await.unwrap();
     let session = bank.get_session();
     let targets = wait_for("a placement on ingest nodes", async || {
         let targets = session.get_round().await.unwrap().upload_targets;
@@ -71,17 +63,12 @@ async fn leave_path(fault: PathFault) {
             }
         }
         PathFault::Congestion => {
-            link.state.lock().congested_addresses.extend(address);
+            link.state.lock().congested_address = address;
             send.await
         }
         PathFault::CongestionAfterMove => {
             link.state.lock().blocked_addresses.extend(address);
-            link.state.lock().congested_addresses.insert(targets[1].address.clone());
-            send.await
-        }
-        PathFault::CongestionOfIngestNodes => {
-            let addresses = targets.iter().map(|it| it.address.clone());
-            link.state.lock().congested_addresses.extend(addresses);
+            link.state.lock().congested_address = Some(targets[1].address.clone());
             send.await
         }
     }
