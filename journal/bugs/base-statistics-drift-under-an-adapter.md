@@ -6,10 +6,16 @@
 
 **Cause:** The base's buffers counted as frozen. Training changed them, `submit` dropped them, and `load_into` had no values for them.
 
-**Fix:** The first `load_into` records them in their layers. Later calls restore them, unless `keep_statistics` or `skip` applies, and warn with the two remedies: eval mode, or `modules_to_save`. A sample of the frozen parameters shows when the bank has loaded another base. It may differ by rounding: with an exact digest, a model tester's `merge_adapter` and `unmerge_adapter` silently disabled the reset. Another model tester did the same with a first unit whose weights were near 0, and with `.bfloat16().float()`. The sample is now spread over each tensor, and its tolerance is that of the narrowest dtype that holds it.
+**Fix:** The first `load_into` records them in their layers. Later calls restore them, unless `keep_statistics` or `skip` applies, and warn with the two remedies: eval mode, or `modules_to_save`. A sample of the frozen parameters shows when the bank has loaded another base. It may differ by rounding: with an exact digest, a model tester's `merge_adapter` and `unmerge_adapter` silently disabled the reset. Another model tester did the same with a first unit whose weights were near 0. The sample is now spread over each tensor.
 
 **Rejected:** a refusal would end the loop of every such bank, although its adapter is useful if its data resembles the base's. Forcing eval mode would change how the bank trains.
 
 **Cost:** The tester's bank now measures the true 0.51 until it applies a remedy. A base with a merged adapter counts as another base.
 
 **Tests:** `python/tests/test_base_statistics.py`.
+
+## Open
+
+After `.bfloat16().float()`, the base counts as another one, and keeps its trained statistics. `test_known_issue_a_base_that_was_narrowed_and_widened_gets_its_statistics_back` shows it.
+
+**Failed attempt** (a790c3b): the tolerance was that of the narrowest dtype that holds the sample. A model tester's lightly fine-tuned base then got the older one's statistics, and an accuracy of 0.55 instead of 0.99.

@@ -8,6 +8,10 @@
 
 **Fix:** Equal names in another order are refused, after the generated numbers are removed. `skip` now also applies before positions are counted.
 
-**Found later** by another model tester: Keras 2 lists a layer's frozen weights last, so freezing `dense_3` swapped it with `dense_4`. A layer that is frozen on one side only is now refused if its number shows that it has moved. Numbers alone are no reason: layers can be created in another order than they are connected.
+**Test:** `test_layers_in_another_order_are_refused` in `python/tests/test_keras.py`.
 
-**Tests:** `test_layers_in_another_order_are_refused` and `test_a_numbered_layer_that_freezing_has_moved_is_refused` in `python/tests/test_keras.py`.
+## Open
+
+A layer of Keras 2 lists its frozen weights last. A model tester froze `dense_3` within a custom layer, and it was swapped with `dense_4`. `test_known_issue_a_numbered_layer_that_freezing_has_moved_is_refused` shows it.
+
+**Failed attempt** (9df503d): a frozen layer was refused if the order of the numbers showed that it had moved. That refused ordinary transfer learning, where a new `dense` follows a saved `dense_4`.

@@ -6,8 +6,14 @@
 
 **Cause:** `save` and `write_initial_model` truncated the file and wrote it in place.
 
-**Fix:** They replace a regular file atomically, with the command line's `write_output_file`. A file that the process has open for writing is written in place, unless it is also mapped: another model tester saw an `np.memmap` change.
+**Fix:** They replace a regular file atomically, with the command line's `write_output_file`.
 
 **Cost:** The directory must be writable, and the file must not be a mount point.
 
-**Test:** `test_saving_does_not_change_the_file_that_a_reader_has_opened` and `test_saving_does_not_change_a_writable_mapping` in `python/tests/test_tensors.py`.
+**Test:** `test_saving_does_not_change_the_file_that_a_reader_has_opened` in `python/tests/test_tensors.py`.
+
+## Open
+
+A file that the process has open for writing is written in place, so a model tester's `np.memmap` in mode `r+` changed. `test_known_issue_saving_does_not_change_a_writable_mapping` shows it.
+
+**Failed attempt** (cd4d4a6): every mapped file was replaced. Another model tester's open temporary file then kept the first round's model, because tensors from `load_file` still mapped it.

@@ -22,3 +22,11 @@
 **Cost:** one call to the store per step and rank. A loop without a `torch.optim` optimizer gets no agreement. A decision holds for at most half of the margin. Only gloo was tested.
 
 **Test:** `test_ranks_load_submit_and_stop_alike` in `python/tests/test_ranks.py`. It expected the count of the shorter clock, and now expects that of the first reader, in both orders.
+
+## Open
+
+A model tester found three more loops, which `test_known_issue_ranks_stop_alike_and_on_time` shows. The package sees reads, steps and collective calls, but not which read ends the loop.
+
+- With epochs of different lengths, a read within an epoch lets the rank with fewer steps continue alone.
+- A rank that has paused for half of the margin gets 0 from its second read after a step, as in a nested loop. That read looks like one of a loop that takes no further step.
+- Ranks that average once per epoch agree on a count of steps, so the slow one overruns by up to half of the margin. This is the cost of the fix for `PostLocalSGDOptimizer`, which was kept because its bug hung a rank.

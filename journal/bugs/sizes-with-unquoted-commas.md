@@ -8,8 +8,10 @@
 
 **Fix:** Both rows are refused with their line. Refusing all rows of unequal length was rejected, since hand-typed tables omit empty comments.
 
-**Regression:** Valid tables were refused if a column before the size mixed text and numbers, as in `1,First,n/a,60000,12`. Now a bank's id is never part of a name, and rows of equal length count as shifted only with a space after the comma.
+**Test:** `sizes_file::tests::invalid_or_ambiguous_cell_is_named_with_its_line`.
 
-**Cost:** `1,First,Inc.,12,60000` among rows of five cells is valid CSV, and is read as such.
+## Open
 
-**Tests:** `invalid_or_ambiguous_cell_is_named_with_its_line` and `spreadsheet_formats_give_the_same_sizes` in `sizes_file.rs`.
+A valid row such as `1,First,n/a,60000,12` is refused too, if another row has a number in its third column and none after the size. The message names the remedy: remove the column after `size`. `known_issue_column_of_text_and_numbers_is_accepted` shows it.
+
+**Failed attempt** (f04354d): rows of equal length counted as shifted only with a space after the comma. A model tester's unquoted `First Co.,Ltd.` then signed 12 instead of 60,000. Both rows have the same form, so both are refused.

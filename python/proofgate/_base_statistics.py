@@ -11,7 +11,6 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from proofgate._precision import round_array
 from proofgate._sources import Source
 from proofgate._storage import is_meta_tensor, is_sharded
 
@@ -19,7 +18,6 @@ from proofgate._storage import is_meta_tensor, is_sharded
 _RECORD_ATTRIBUTE = "_proofgate_base_statistics"
 _SAMPLE_SLICE_COUNT = 8
 _SAMPLE_SLICE_LENGTH = 2
-_NARROW_EPSILONS = {"BF16": 2**-7, "F16": 2**-10}
 _MIN_RELATIVE_TOLERANCE = 1e-5
 
 
@@ -75,18 +73,10 @@ def _sample_parameters(source: Source, base_names: Collection[str]) -> list[_Sam
             values = np.nan_to_num(slices, posinf=0, neginf=0)
             epsilon = 0.0
             if local.is_floating_point():
-                epsilon = max(sys.modules["torch"].finfo(local.dtype).eps, _infer_epsilon(values))
+                epsilon = sys.modules["torch"].finfo(local.dtype).eps
             relative_tolerance = max(4 * epsilon, _MIN_RELATIVE_TOLERANCE)
             samples.append(_Sample(values, relative_tolerance * np.abs(values).max(initial=0)))
     return samples
-
-
-def _infer_epsilon(values: NDArray[Any]) -> float:
-    """Return the precision of the narrowest dtype from which `values` can have been widened."""
-    for dtype_name, epsilon in _NARROW_EPSILONS.items():
-        if np.array_equal(round_array(values, dtype_name), values):
-            return epsilon
-    return 0.0
 
 
 def _are_samples_close(samples: list[_Sample], previous_samples: list[_Sample]) -> bool:

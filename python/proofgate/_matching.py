@@ -18,7 +18,6 @@ from proofgate._targets import is_obsolete_buffer
 from proofgate._tensors import decode_tensor, is_float, read_array
 from proofgate.errors import InvalidTensorError
 
-_LAYER_NUMBER_PATTERN = re.compile(r"_(\d+)(?=/|$)")
 _SAVED_MODULE_PATTERN = re.compile(r"\.modules_to_save\.([^.]+\.)?")
 
 
@@ -82,29 +81,7 @@ class Matcher:
                 f" {format_names(unpaired)} without a counterpart"
             )
         _check_order(local_names, order)
-        self._check_frozen_order(source, local_names, order)
         return dict(zip(local_names, order, strict=True))
-
-    def _check_frozen_order(
-        self, source: Source, local_names: Sequence[str], names: Sequence[str]
-    ) -> None:
-        """Fail if a layer is frozen on one side only, and its number shows that it has moved.
-
-        A layer of Keras 2 lists its frozen weights after the others.
-        """
-        if list(map(_strip_numbers, local_names)) != list(map(_strip_numbers, names)):
-            return
-        paired = dict(zip(local_names, names, strict=True))
-        sides = (sorted(each, key=_split_numbers) for each in (local_names, names))
-        for local_name, name in zip(*sides, strict=True):
-            is_trained = self.get_role(name) == "trained"
-            opposite_names = source.frozen_names if is_trained else source.parameter_names
-            if paired[local_name] != name and local_name in opposite_names:
-                raise InvalidTensorError(
-                    f'tensor "{local_name}" is at the position of "{paired[local_name]}" in the'
-                    f' model, but by its number it is "{name}"; freeze the same layers as in the'
-                    " initial model, and create them in its order"
-                )
 
     def list_unmatched_names(
         self, module: Any, source: Source, matches: dict[str, str], skip: Sequence[str]
@@ -240,19 +217,11 @@ def _strip_sequential(name: str) -> str:
     return re.sub(r"^sequential(_\d+)?/", "", name)
 
 
-def _strip_numbers(name: str) -> str:
-    return _LAYER_NUMBER_PATTERN.sub("", name)
-
-
-def _split_numbers(name: str) -> tuple[str, list[int]]:
-    """Return `name` without the numbers of Keras, and the number of each of its components."""
-    matches = map(_LAYER_NUMBER_PATTERN.search, name.split("/"))
-    return _strip_numbers(name), [int(match[1]) if match else 0 for match in matches]
-
-
 def _check_order(local_names: Sequence[str], names: Sequence[str]) -> None:
     """Fail if both sides have the same names in another order, but for the numbers of Keras."""
-    local_keys, keys = (list(map(_strip_numbers, each)) for each in (local_names, names))
+    local_keys, keys = (
+        [re.sub(r"_\d+(?=/|$)", "", name) for name in each] for each in (local_names, names)
+    )
     if local_keys != keys and sorted(local_keys) == sorted(keys):
         index = next(index for index, key in enumerate(keys) if key != local_keys[index])
         raise InvalidTensorError(

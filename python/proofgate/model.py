@@ -109,6 +109,7 @@ class Model(Mapping[str, NDArray[Any]]):
         """Write the model as a safetensors file, whose SHA-256 hash is `hash`.
 
         An existing file is replaced atomically, so a process that has mapped it is not affected.
+        A file that this process has open for writing is written in place.
         """
         if Path(path).exists() and not Path(path).is_file():  # A pipe or a device.
             Path(path).write_bytes(self._native.to_bytes())

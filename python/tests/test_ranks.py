@@ -12,6 +12,7 @@ from unittest import mock
 import numpy as np
 import peft
 import proofgate
+import pytest
 import torch
 from proofgate import _ranks
 from proofgate._tensors import decode_tensor
@@ -20,6 +21,7 @@ from torch.distributed.fsdp import fully_shard
 from torch.nn.parallel import DistributedDataParallel
 
 RANK_COUNT = 2
+WRONG_ANSWER_STATUS = 3
 ROWS = torch.ones(2, 4)
 ROUND_NUMBERS = itertools.count(1)
 BARRIER_NUMBERS = itertools.count()
@@ -233,15 +235,38 @@ def check_rank_without_the_package(rank, path):
     await_other_rank()
 
 
-def test_ranks_load_submit_and_stop_alike(tmp_path):
+def list_known_issues(rank):
+    """Return the first reader, the iterations and the expected last answer of each."""
+    late_time = (9, 16)[rank]
+    return {
+        "read_within_uneven_epoch": (1, [((5, 0)[rank], 0, 1), ((0, 2)[rank], 1, 10)], False),
+        "second_read_after_pause": (0, [(1, 1, late_time), (0, 0, late_time)], True),
+        "slow_rank_between_averages": (0, [((5, 1)[rank], 0, (9, 11)[rank])], rank == 0),
+    }
+
+
+def run_ranks(tmp_path, *arguments):
     ranks = [
         subprocess.Popen(
-            [sys.executable, __file__, tmp_path, str(rank)],
+            [sys.executable, __file__, tmp_path, str(rank), *arguments],
             env=os.environ | {"PYTHONHASHSEED": str(rank + 1), "GLOO_SOCKET_IFNAME": "lo"},
         )
         for rank in range(RANK_COUNT)
     ]
-    assert [rank.wait() for rank in ranks] == [0] * RANK_COUNT
+    return [rank.wait() for rank in ranks]
+
+
+def test_ranks_load_submit_and_stop_alike(tmp_path):
+    assert run_ranks(tmp_path) == [0] * RANK_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the form of the loop is unknown")
+@pytest.mark.parametrize("name", list_known_issues(0))
+def test_known_issue_ranks_stop_alike_and_on_time(tmp_path, name):
+    statuses = run_ranks(tmp_path, name)
+    if not set(statuses) <= {0, WRONG_ANSWER_STATUS}:
+        pytest.fail(f"the exit statuses are {statuses}")
+    assert WRONG_ANSWER_STATUS not in statuses
 
 
 if __name__ == "__main__":
@@ -249,6 +274,12 @@ if __name__ == "__main__":
     store = torch.distributed.FileStore(str(directory / "store"), RANK_COUNT)
     options = {"rank": rank, "world_size": RANK_COUNT, "timeout": timedelta(seconds=300)}
     torch.distributed.init_process_group("gloo", store=store, **options)
+    if sys.argv[3:]:
+        first_rank, iterations, expected = list_known_issues(rank)[sys.argv[3]]
+        iterations = [(1, 1, 0), (1, 1, 0), *iterations]
+        answers = list_answers(directory / str(rank), rank == first_rank, iterations)
+        torch.distributed.destroy_process_group()
+        sys.exit(0 if answers[-1] == expected else WRONG_ANSWER_STATUS)
     check_loading_and_submission(directory / str(rank))
     check_end_of_training(rank, directory / str(rank))
     check_gradient_accumulation(rank, directory / str(rank))

@@ -9,8 +9,7 @@ use std::{
 
 /// Replaces the file at `path` atomically, so that a reader or a crash never sees a partial file.
 /// It follows symbolic links, and keeps the mode of an existing file. A file that this process has open
-/// for writing, such as a temporary one, is written in place, so that its descriptor sees `contents`,
-/// unless the process has mapped it.
+/// for writing, such as a temporary one, is written in place, so that its descriptor sees `contents`.
 pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     // This fails for a cycle of links.
     let previous = path.try_exists()?.then(|| fs::metadata(path)).transpose()?;
@@ -18,7 +17,7 @@ pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     if previous.as_ref().is_some_and(|it| !it.is_file()) {
         return Err(io::Error::other("it is not a regular file"));
     }
-    if previous.as_ref().is_some_and(is_open_for_writing) && !is_mapped(path) {
+    if previous.as_ref().is_some_and(is_open_for_writing) {
         return fs::write(path, contents);
     }
     let mut path = std::path::absolute(path)?;
@@ -55,15 +54,4 @@ fn is_open_for_writing(file: &fs::Metadata) -> bool {
             && fs::metadata(entry.path())
                 .is_ok_and(|it| (it.dev(), it.ino()) == (file.dev(), file.ino()))
     })
-}
-
-/// The device of a mapping can differ from that of its file, as on overlayfs, so the path is compared.
-fn is_mapped(path: &Path) -> bool {
-    let (Ok(mappings), Ok(path)) = (fs::read("/proc/self/maps"), path.canonicalize()) else {
-        return false;
-    };
-    let suffix = [b" ", path.as_os_str().as_encoded_bytes()].concat();
-    mappings
-        .split(|&byte| byte == b'\n')
-        .any(|line| line.ends_with(&suffix))
 }

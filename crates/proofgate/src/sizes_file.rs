@@ -16,8 +16,6 @@ const MAX_SIZE: f64 = 1e15;
 struct Row {
     line: u64,
     cells: BTreeMap<usize, String>,
-    /// All fields, with their spaces.
-    record: csv::StringRecord,
 }
 
 impl Row {
@@ -95,7 +93,6 @@ fn split_rows(text: &str, delimiter: u8) -> csv::Result<Vec<Row>> {
         rows.push(Row {
             line: position.line() + skipped.count() as u64,
             cells: cells.filter(|(_, cell)| !cell.is_empty()).collect(),
-            record,
         });
     }
     rows.retain(|row| !row.cells.is_empty());
@@ -107,7 +104,7 @@ fn find_layout(rows: &[Row], separator: Option<char>) -> anyhow::Result<Option<T
     for (index, header) in rows.iter().enumerate() {
         let bank_columns = list_columns(header, &["bankid", "bank", "id"]);
         let size_columns = list_columns(header, &["size"]);
-        let (Row { line, cells, .. }, data) = (header, &rows[index + 1..]);
+        let (Row { line, cells }, data) = (header, &rows[index + 1..]);
         let has_two_columns = cells.len() == 2 && bank_columns.len() == 1;
         if bank_columns.is_empty() || (size_columns.is_empty() && !has_two_columns) {
             continue;
@@ -198,18 +195,12 @@ fn looks_split(row: &Row, size_column: usize) -> bool {
 }
 
 /// Returns whether `row` has its numbers one column later than `other`, up to the size, as after a name
-/// with an unquoted comma. In rows of equal length, as a spreadsheet saves them, that takes a space after
-/// the comma: a column may mix text and numbers.
-fn looks_shifted(row: &Row, other: &Row, layout: &TableLayout) -> bool {
+/// with an unquoted comma.
+fn looks_shifted(row: &Row, other: &Row, size_column: usize) -> bool {
     let has_text = |column| row.cells.contains_key(&column) && !row.has_number(column);
-    let has_name = |column| column != layout.bank_column && has_text(column);
-    let is_rest_of_name = |column: usize| {
-        has_name(column - 1)
-            && has_name(column)
-            && (row.record.len() != other.record.len() || row.record[column].starts_with(' '))
-    };
-    row.has_number(layout.size_column + 1)
-        && (1..layout.size_column).any(|column| is_rest_of_name(column) && other.has_number(column))
+    row.has_number(size_column + 1)
+        && (1..size_column)
+            .any(|column| has_text(column - 1) && has_text(column) && other.has_number(column))
 }
 
 fn read_rows(
@@ -218,10 +209,8 @@ fn read_rows(
     separator: Option<char>,
 ) -> anyhow::Result<BTreeMap<BankId, u64>> {
     let mut sizes = BTreeMap::new();
-    let unshifted_row = (rows.iter())
-        .filter(|row| !row.has_number(layout.size_column + 1))
-        .min_by_key(|row| row.record.len());
-    for row @ Row { line, cells, .. } in rows {
+    let unshifted_row = (rows.iter()).find(|row| !row.has_number(layout.size_column + 1));
+    for row @ Row { line, cells } in rows {
         let (bank, size) = (
             row.get_cell(layout.bank_column),
             row.get_cell(layout.size_column),
@@ -236,7 +225,11 @@ fn read_rows(
         let next_cell = row.get_cell(layout.size_column + 1);
         ensure!(
             separator != Some(',')
-                || !unshifted_row.is_some_and(|other| looks_shifted(row, other, layout)),
+                || !unshifted_row.is_some_and(|other| looks_shifted(
+                    row,
+                    other,
+                    layout.size_column
+                )),
             "line {line}: the size of bank {bank} is either {size} or {next_cell}; put each cell that has a comma in double quotes, or remove the column after `size`"
         );
         ensure!(
@@ -324,10 +317,6 @@ mod tests {
             b",rows,bank\n\n, 1.2E+06 ,1E+00\n,4500.0,2.0\n",
             b"id,bank,size\n1,bank-1,1200000\n2,bank-2,4500",
             b"id,bank,size,branches\n2,Second Bank,4500,120\n1,First Bank,1200000,7",
-            b"bank,name,code,size,branches\n1,First,n/a,1200000,12\n2,Second,3,4500,n/a",
-            b"bank,name,code,size,branches\n1,First,A7,1200000,12\n2,Second,3,4500,",
-            b"bank,name,size,branches\nbank-1,First,1200000,12\nbank-2,1822,4500",
-            b"name, bank, size, branches\nFirst, bank-1, 1200000, 12\nSecond, 2, 4500",
             "sep=;\nMember;Rows\n1;1\u{a0}200\u{a0}000\n2;4'500\n".as_bytes(),
             &Vec::from_iter(utf16.flat_map(u16::to_le_bytes)),
         ] {
@@ -339,6 +328,13 @@ mod tests {
                 file.escape_ascii()
             );
         }
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a column of text and numbers is refused")]
+    fn known_issue_column_of_text_and_numbers_is_accepted() {
+        parse_sizes(b"bank,name,code,size,branches\n1,First,n/a,60000,12\n2,Second,3,4500,n/a")
+            .expect("known issue: a column of text and numbers is refused");
     }
 
     #[test]
@@ -356,14 +352,6 @@ mod tests {
             ("bank,size,comment\n1,60,000.00", "either 60 or 60,000.00"),
             (
                 "bank,name,branches,size,comment\n1,First, Inc.,12,60000\n2,Second,3,5000",
-                "line 2: the size of bank 1 is either 12 or 60000",
-            ),
-            (
-                "bank,name,branches,size,comment\n1,First,Inc.,12,60000\n2,Second,3,5000",
-                "line 2: the size of bank 1 is either 12 or 60000",
-            ),
-            (
-                "bank,name,branches,size,comment\n1,First, Inc.,12,60000\n2,Second,3,5000,new",
                 "line 2: the size of bank 1 is either 12 or 60000",
             ),
             (
