@@ -107,6 +107,61 @@ async fn leader_that_has_a_link_to_only_one_follower_resigns() {
     cluster.assert_no_exits();
 }
 
+fn cut_links(cluster: &Cluster, first: &[Principal], second: &[Principal]) {
+    block_calls(cluster, first, second);
+    block_calls(cluster, second, first);
+}
+
+/// The timeout is twice what the resignation for a cut link takes.
+async fn is_elected(cluster: &Cluster, candidate: Principal) -> bool {
+    let is_leader = async || cluster.nodes.find_leader().await == Some(candidate);
+    let election = wait_until("the election", is_leader);
+    (tokio::time::timeout(Duration::from_secs(15), election).await).is_ok()
+}
+
+/// Only `candidate` reaches a majority, and it lacks the last entry of the dead leader.
+#[tokio::test]
+#[should_panic(expected = "known issue: the only candidate has a shorter log")]
+async fn known_issue_only_coordinator_that_reaches_a_majority_is_elected_with_a_shorter_log() {
+    let cluster = start_cluster(Setup::new(4, 0)).await;
+    let [leader, candidate, first, second] = cluster.list_leader_first().await[..] else {
+        unreachable!()
+    };
+    cluster.kill_nodes(&[candidate]);
+    cluster.operate(Operation::Pause).await;
+    cluster.kill_nodes(&[leader]);
+    cut_links(&cluster, &[first], &[second]);
+    // Neither may be a leader that could still transfer its log.
+    cluster.kill_nodes(&[first, second]);
+    cluster.start_nodes(&[candidate, first, second]);
+    assert!(
+        is_elected(&cluster, candidate).await,
+        "known issue: the only candidate has a shorter log"
+    );
+}
+
+/// The leader reaches only `follower`, which reaches `candidate`, which reaches two more.
+#[tokio::test]
+#[should_panic(expected = "known issue: the leader does not see the majority")]
+async fn known_issue_leader_resigns_for_a_majority_that_is_three_links_away() {
+    // On a loaded machine, the follower's lease can expire by chance. The election must succeed every time.
+    for _ in 0..5 {
+        let cluster = start_cluster(Setup::new(6, 0)).await;
+        let [leader, follower, candidate, first, second, down] =
+            cluster.list_leader_first().await[..]
+        else {
+            unreachable!()
+        };
+        cut_links(&cluster, &[leader], &[candidate]);
+        cut_links(&cluster, &[leader, follower], &[first, second, down]);
+        cluster.kill_nodes(&[down]);
+        assert!(
+            is_elected(&cluster, candidate).await,
+            "known issue: the leader does not see the majority"
+        );
+    }
+}
+
 enum Caller {
     Leader,
     Follower,
