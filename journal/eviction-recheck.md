@@ -77,3 +77,5 @@ only stalls that attempt: a signer freezes for no epoch at or below its own, and
 - **Simulation with attestations,** at `bac16da`: seeds 0 to 26,999 pass, with no excused loss. 4,940 of them change the committee.
 - **New seeds,** at `95997f0`: seeds 27,000 to 51,999 pass. 4,638 of them change the committee.
 - **100 evictions under load,** at `95997f0`: passed, at a load average of about 200. All 2,593 waiting calls were answered; the last answer took 2.6 s in the median and 9.85 s at most, against a limit of 10 s.
+- **Further seeds: not passed.** Of seeds 52,000 to 69,322, at `1faaf17` and `a29e4ef`, two leave [a round without its announcement](bugs/open-aborted-round-lacks-announcement.md).
+- **100 evictions under load,** at `a29e4ef`: passed. All 2,259 waiting calls were answered, within 2.7 s.

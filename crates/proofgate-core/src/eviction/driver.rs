@@ -533,7 +533,12 @@ impl Driver {
             .iter()
             .rev()
             .map(|signed| &signed.statement);
+        // A round that a log has gone past has expired.
+        let announcements = self.transcripts.iter().flat_map(|it| &it.announcements);
+        let logged = announcements.filter(|it| !it.signatures.is_empty());
+        let logged_round = logged.map(|it| it.statement.round).max();
         let missing = (latest.take(state.settings.retained_rounds.min(2) as usize))
+            .filter(|it| Some(it.round) >= logged_round)
             .find(|it| it.get_publication().is_some() && state.get_round(it.round).is_err());
         missing.map_or(Ok(()), |&Certificate { round, .. }| {
             Err(EvictionError::MissingRound { round, absent })

@@ -106,7 +106,7 @@ impl Responder<'_> {
         other_orders: &[Signed<RestartOrder>],
     ) -> bool {
         let is_signed =
-            self.state.operator_chain.verify(order).is_ok() && !self.is_revoked(order.signer);
+            self.state.operator_chain.verify(order).is_ok() && !self.is_restart_revoked(order);
         self.is_due(order.statement.epoch) && (is_signed || other_orders.contains(order))
     }
 
@@ -115,10 +115,21 @@ impl Responder<'_> {
         if !self.is_due(restart.order.statement.epoch) {
             return Ok(false);
         }
-        if self.is_revoked(restart.order.signer) {
+        if self.is_restart_revoked(&restart.order) {
             return Err(StateError::Unsupported("restart order"));
         }
         restart.verify(self.consortium, self.state).map(|_| true)
+    }
+
+    /// Returns whether the signer of `order` is revoked. A new disk still needs the restart of an eviction that its
+    /// order record has from before that revocation.
+    fn is_restart_revoked(&self, order: &Signed<RestartOrder>) -> bool {
+        let orders = self.get_orders().iter();
+        let evictions = orders.filter(|it| matches!(it.statement.operation, Operation::Evict(_)));
+        let is_recorded = (evictions.zip(1..))
+            .any(|(it, epoch)| (it.signer, epoch) == (order.signer, order.statement.epoch));
+        self.state.roster.is_revoked(order.signer)
+            || (!is_recorded && self.is_revoked(order.signer))
     }
 
     /// Returns whether the log or the order record has revoked `operator`.

@@ -120,3 +120,22 @@ async fn new_disk_accepts_the_state_of_a_restart_that_lacks_two_rounds() {
     cluster.start_nodes(&members[..1]);
     (cluster.wait_for_status(members[0], "the snapshot", |it| it.applied_index > 0)).await;
 }
+
+#[tokio::test]
+async fn restart_needs_no_absent_member_for_an_expired_round() {
+    let mut setup = Setup::new(3, 0);
+    let mut settings = setup.settings.clone();
+    (setup.settings.retained_rounds, settings.retained_rounds) = (1, 12);
+    let cluster = Cluster::start(setup).await;
+    for _ in 0..2 {
+        cluster.run_round().await;
+    }
+    cluster
+        .operate(proofgate_core::state::Operation::Configure(settings))
+        .await;
+    let members = cluster.list_coordinators();
+    cluster.wait_until_caught_up(members[2]).await;
+    lose_two_disks(&cluster, &members[..2]);
+    cluster.start_nodes(&members[1..2]);
+    restart_cluster(&cluster).await.unwrap();
+}

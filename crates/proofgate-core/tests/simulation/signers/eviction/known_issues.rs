@@ -38,3 +38,10 @@ fn known_issue_stale_snapshot_makes_an_empty_member_a_witness() {
         "known issue: a stale member counts as a witness"
     );
 }
+
+/// Of six members, one holds the orders that the aborted round names, and is down when the command is repeated.
+#[test]
+#[should_panic(expected = "the last round has no announcement")]
+fn known_issue_repeated_eviction_leaves_an_aborted_round_without_its_announcement() {
+    run_seed(62_705);
+}

@@ -68,3 +68,33 @@ fn member_without_a_log_refuses_the_restart_of_a_revoked_operator() {
         cluster.apply(revocation.clone());
     }
 }
+
+#[test]
+fn member_without_a_log_accepts_a_restart_from_before_its_operator_was_revoked() {
+    let (mut run, mut cluster) = start_run();
+    cluster.state = evict_leader(&mut run);
+    let restart = run.replicas[0].restart.clone().unwrap();
+    let second = create_operator_key(2);
+    let addition = Operation::AddOperator(second);
+    cluster.apply(create_operate_command(&cluster.state, 1_000, addition));
+    let order = create_order(&cluster.state, 1_001, Operation::Revoke(OPERATOR));
+    cluster.apply(Command::Operate(
+        sign_as(second.get_principal(), order).into(),
+    ));
+    assert!(cluster.state.roster.is_revoked(OPERATOR));
+    replicate_log(&mut run, &mut cluster, 1, 0);
+    let consortium = &run.replicas[0].consortium;
+    let responder = proofgate_core::eviction::Responder {
+        consortium,
+        state: &ClusterState::new(consortium),
+        record: &run.world.nodes[0].signer.summarize_record(),
+        restart_epoch: 0,
+        is_suspended: false,
+    };
+    assert_eq!(
+        responder.get_orders(),
+        cluster.state.operator_chain.get_orders()
+    );
+    assert!(responder.needs_restart(&restart.order, &[]));
+    assert!(responder.check_restart(&restart).unwrap());
+}
