@@ -262,4 +262,5 @@ def test_a_running_variable_that_a_callback_assigns_is_submitted(write_model):
     model.load_into(network)
     increment_variable(layer.factor)
     submitted = {tensor[0]: decode_tensor(*tensor) for tensor in model._encode_trained(network)}
+    assert len(submitted) == 3
     np.testing.assert_equal(submitted[next(iter(model))], layer.factor.numpy())

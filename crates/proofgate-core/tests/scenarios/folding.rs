@@ -239,6 +239,12 @@ fn fold_completes_although_its_holders_are_silent_in_turn() {
     assert!(Scenario::start().run_slow_folds(Duration::from_secs(5), delay_heartbeats));
 }
 
+/// The sum is too small to get time for a thin link, so only the backoff extends the timeouts.
+#[test]
+fn slow_fold_of_a_small_sum_completes() {
+    assert!(Scenario::start().run_slow_folds(Duration::from_secs(15), |_| ()));
+}
+
 /// Runs folds of 2,000,000 coordinates that each need 60 s, as on 6 Mbit/s. Returns whether one has completed.
 fn run_folds_on_thin_links(term_ms: u128) -> bool {
     let mut scenario = Scenario::start();

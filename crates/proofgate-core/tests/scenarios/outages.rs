@@ -213,6 +213,17 @@ fn body_window_doubles_if_the_receiving_node_is_impaired_after_the_deadline() {
     check_window_counts(|node, is_down| node.silence = NODE_LOST_TIMEOUT * u32::from(is_down));
 }
 
+#[test]
+fn body_window_doubles_only_once_if_the_receiving_node_keeps_leaving_the_placement() {
+    for (removed_id, window_count) in [(2, 1), (1, 2)] {
+        check_window_count(1, window_count, |leader| {
+            let age_s = leader.now.as_secs().checked_sub(DEADLINE_MS / 1_000 + 3);
+            leader.get_node(get_ingest(removed_id)).is_left_out =
+                age_s.is_some_and(|it| it % 2 == 0);
+        });
+    }
+}
+
 fn check_window_counts(set_impaired: fn(&mut NodeHealth, bool)) {
     for (impaired_id, impaired_ms, received_bytes, window_count) in [
         (1, 5_000..u64::MAX, 1, 2),
@@ -221,29 +232,40 @@ fn check_window_counts(set_impaired: fn(&mut NodeHealth, bool)) {
         (1, 5_000..u64::MAX, 0, 1),
         (2, 5_000..u64::MAX, 1, 1),
     ] {
-        let (mut cluster, mut leader) = start_round();
-        let submission = cluster.prepare_valid(2);
-        cluster.submit(&submission);
-        let receiver = leader.get_node(get_ingest(1));
-        receiver.is_upload_target = false;
-        receiver.uploads.push(UploadProgress {
-            submission: submission.header.statement.compute_id(),
-            received_bytes,
-            is_blocked: false,
-            idle_ms: 0,
-        });
-        let expected_ms =
-            DEADLINE_MS + window_count * cluster.get_round().clock.get_body_window_ms();
-        let refused_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
+        println!("node {impaired_id} is impaired during {impaired_ms:?}");
+        check_window_count(received_bytes, window_count, |leader| {
             let is_impaired = impaired_ms.contains(&(leader.now.as_millis() as u64));
             set_impaired(leader.get_node(get_ingest(impaired_id)), is_impaired);
-            cluster.get_outcome(&submission).is_some()
         });
-        assert!(
-            refused_at_ms.abs_diff(expected_ms) < 500,
-            "node {impaired_id} impaired during {impaired_ms:?}: refused at {refused_at_ms} ms; expected {expected_ms} ms"
-        );
     }
+}
+
+/// Checks that a body of which ingest node 1 has `received_bytes` is refused after `window_count` body windows.
+fn check_window_count(
+    received_bytes: u64,
+    window_count: u64,
+    update_health: impl Fn(&mut TestLeader),
+) {
+    let (mut cluster, mut leader) = start_round();
+    let submission = cluster.prepare_valid(2);
+    cluster.submit(&submission);
+    let receiver = leader.get_node(get_ingest(1));
+    receiver.is_upload_target = false;
+    receiver.uploads.push(UploadProgress {
+        submission: submission.header.statement.compute_id(),
+        received_bytes,
+        is_blocked: false,
+        idle_ms: 0,
+    });
+    let expected_ms = DEADLINE_MS + window_count * cluster.get_round().clock.get_body_window_ms();
+    let refused_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
+        update_health(leader);
+        cluster.get_outcome(&submission).is_some()
+    });
+    assert!(
+        refused_at_ms.abs_diff(expected_ms) < 500,
+        "refused at {refused_at_ms} ms; expected {expected_ms} ms"
+    );
 }
 
 #[test]

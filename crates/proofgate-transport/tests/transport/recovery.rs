@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::try_join_all;
+use futures::{FutureExt, future::try_join_all};
 use proofgate_core::{Principal, timeouts::STALL_TIMEOUT};
 use proofgate_transport::*;
 
@@ -48,20 +48,29 @@ async fn bulk_call_times_out_only_once_the_link_is_idle() {
     let (consortium, server) = start_default_server();
     let (client, timeout) = (consortium.create_client(NODE), Duration::from_secs(2));
     client.connect(&server.endpoint, TIMEOUT).await.unwrap();
+    // A running blocking task keeps the paused clock from advancing while the runtime waits for a socket.
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv());
+    tokio::time::pause();
     let mut call = std::pin::pin!(client.call_bulk(&server.endpoint, Hang(), timeout));
-    let fill_link = async {
-        loop {
-            server
-                .call(&client, Echo(generate_bytes(200_000)))
-                .await
-                .unwrap();
-        }
-    };
-    tokio::select! {
-        result = &mut call => panic!("the call ended with {result:?} on a busy link"),
-        _ = tokio::time::timeout(timeout * 3 / 2, fill_link) => {}
+    // The link is busy from 125,000 bytes per `timeout` on.
+    for byte_count in [200_000, 200_000, 100_000] {
+        let result = call.as_mut().now_or_never();
+        assert!(
+            result.is_none(),
+            "the call ended with {result:?} on a busy link"
+        );
+        server
+            .call(&client, Echo(generate_bytes(byte_count)))
+            .await
+            .unwrap();
+        let expiry = tokio::time::sleep(timeout);
+        // Timers round their deadlines up to a millisecond.
+        tokio::time::advance(timeout + Duration::from_millis(1)).await;
+        expiry.await;
     }
-    assert_status(call.await, Code::DeadlineExceeded, &["within 2s"]);
+    let result = call.now_or_never().expect("a timeout on an idle link");
+    assert_status(result, Code::DeadlineExceeded, &["within 2s"]);
 }
 
 #[tokio::test]
