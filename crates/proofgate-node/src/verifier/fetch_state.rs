@@ -97,5 +97,13 @@ mod tests {
             );
             assert_eq!(second.unwrap(), expected);
         }
+        let other_id = SubmissionId {
+            bank: BankId(2),
+            ..id
+        };
+        _ = state
+            .share_download(other_id, download_after(1, None))
+            .await;
+        assert!(!state.downloads.lock().contains_key(&id));
     }
 }
