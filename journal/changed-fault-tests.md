@@ -125,3 +125,26 @@ Three fixes had tests that nobody had seen fail. With each fix reverted:
 | The audit of an export's earlier rounds under their own `class_floor` | `sizes_weight_the_model_but_not_the_report` fails with "class_floor of the round is 2" |
 | An attestation without the model that an order replaces | `rollback_ends_the_wait_for_a_model_that_cannot_be_attested` times out at the rollback |
 | The call to a failed holder that has a lead | Both unit tests of [an outage of the majority](bugs/short-outages-repeat-uploads.md) fail |
+
+## A sixth check, from `4785eac` to `c7c083f`
+
+A model reviewer that had written none of these changes read every existing test that they touch.
+
+| Test | Verdict |
+|---|---|
+| `outages.rs`, the body window | The rule changed from a restart to a doubling, with the same tolerance and more cases. **It had lost the node that leaves the placement repeatedly**, which is restored |
+| `folding.rs`, thin links | The known issue has a real size and folds of 60 s. **It had lost its control**, a small fold of 15 s that completes by backoff alone, which is restored as a test |
+| `test_keras.py`, a variable that a callback assigns | An error replaces the warning. **The case of `running_factor` had lost its count of tensors**, which is restored |
+| The known issues of that variable and of `roles.rs` | Deleted. They expected the state to be submitted or kept; their successors expect a refusal that names `skip` |
+| `recorded_outcomes.rs` | Stricter: the known issue is a plain test, which also expects the vote and no early readiness |
+| `fallback_verifier.rs` | Stricter: the model is large enough to need threads |
+| `handshake_flood.rs`, `stall_reports.rs`, `retention.rs`, `finalization.rs`, `test_ranks.py` | As strict: shared setup, with the same values and assertions |
+| `seeds.rs`, `byzantine_leader.rs` | As strict: by default the same seeds, and no order records |
+| `cut_links.rs`, `eviction.rs`, `lost_disks.rs`, `test_equivalence.py`, `test_flower.py` | Only new tests |
+
+Two new tests had not been seen to fail:
+
+| Test | Mutations |
+|---|---|
+| `bulk_call_times_out_only_once_the_link_is_idle` | It needed a transfer within 2 s of real time, and now runs on a paused clock. It fails if the link always or never counts as idle, if earlier bytes count, and if the threshold ignores `timeout` |
+| `fetch_state::tests` | They fail if the latest fetch, a failed one or another round's sets the delay, if that is not doubled, and if no download is shared. They passed with ended downloads left in the map, and now check that |
