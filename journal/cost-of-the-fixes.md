@@ -33,3 +33,16 @@ A second comparison by the same method covers [the acceptance that is logged wit
 
 The receipts are within 10% of those of `ef48775`, by the median run. The median turnaround of `standard_burst` is 44 ms above that of `b1988ac`, with ranges that overlap. In its second run of `766842b`, the virtual cores waited 77 s for
 their host, against at most 10 s in all others.
+
+## Transfers on thin links, and the check of the log's file
+
+The same method covers the [changed transfers](bugs/open-thin-links-stall-a-round.md), and the `fstat` after each sync of the log. No run had a violation.
+
+| Workload | Commit | Receipt p50, ms | Receipt p99, ms | Turnaround, ms | Service CPU, s | Largest process, MB | Written, MB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `standard_burst` | `4785eac` | 149, 147, 151 | 255, 256, 256 | 117, 96, 107 | 106, 102, 105 | 179, 181, 175 | 479, 481, 479 |
+| | `783af62` | 148, 150, 145 | 255, 255, 253 | 116, 101, 101 | 107, 105, 100 | 181, 182, 180 | 482, 479, 481 |
+| `large_burst` | `4785eac` | 686, 680, 628 | 1,089, 1,298, 1,145 | 791, 711, 571 | 54, 53, 49 | 348, 336, 333 | 4,303, 4,303, 4,322 |
+| | `783af62` | 626, 690, 636 | 889, 1,154, 917 | 581, 660, 594 | 54, 53, 52 | 331, 334, 338 | 4,323, 4,303, 4,322 |
+
+The latencies and the CPU times show no cost beyond the spread of the runs.

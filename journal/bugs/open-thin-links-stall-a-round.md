@@ -28,7 +28,12 @@ Times from the deadline to the certificate, for eight banks, four coordinators a
 
 **Cost.** After two timeouts, a fold waits 160 s at that size for a holder that sends heartbeats and whose reads hang. One slow fetch delays a verifier's hedges for the rest of the round.
 
+**A regression, fixed.** Leases shared only a download's success, and repeated a failed one in series. With hung reads at both holders, a model tester's rounds took 54 to 74 s instead of 22 to 39 s. They now share the failure too.
+
 ## Open
+
+A fold's timeout counts even if no byte arrived. After a cut link had caused two, that tester's rounds of 500,000 parameters waited about 37 s for each holder with hung reads, against 0.5 to 12 s in all before.
+The longer timeout was kept, since without it a round on thin links never ends. A fix would extend it only while bytes arrive (`folding::known_issue_hung_holder_*`).
 
 Full links still cause elections, 9 to 12 per round at 6 Mbit/s. Each new leader has the submissions verified again, and starts the fold again. So a round ends only once a term outlasts a fold, and nothing guarantees that.
 

@@ -171,13 +171,15 @@ impl BodyStore {
             let _turn = store.copy_lock.lock();
             let mut segments = store.segments.lock().clone();
             segments.retain(|name, _| (name.round, name.proof_length) == (round, proof_length));
-            let counts = segments.values().map(|segment| {
-                segment.retain_records(|slot| {
-                    let header = segment.read_header(slot).ok().flatten();
-                    (header.zip(segment.read_payload(slot, 0..proof_length).ok())).is_some_and(
-                        |(header, proof)| header.open_proof(&parameters, &proof).is_ok(),
-                    )
-                })
+            let counts = segments.iter().map(|(name, segment)| {
+                let check_proof = |slot| -> io::Result<bool> {
+                    let proof = segment.read_payload(slot, 0..proof_length)?;
+                    let header = segment.read_header(slot)?;
+                    Ok(header.is_some_and(|it| it.open_proof(&parameters, &proof).is_ok()))
+                };
+                // A read error may be transient, and a discarded body is deleted without a copy of its proof.
+                let has_bodies = name.payload_length > proof_length;
+                segment.retain_records(|slot| check_proof(slot).unwrap_or(has_bodies))
             });
             counts.sum::<usize>()
         };

@@ -301,3 +301,30 @@ async fn corrupt_proof_of_a_round_that_was_open_at_the_start_is_discarded() {
         assert_eq!(store.has_proof(1, get_id(&submission)), !is_corrupt);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_error_at_the_start_loses_no_proof_of_the_open_round() {
+    let fixture = Fixture::new(1);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let submission = fixture.create_submission();
+    fixture.upload(&submission, &[&node]).await.unwrap();
+    let original_path = get_segment_path(&node);
+    let bytes = fs::read(&original_path).unwrap();
+    let directory = node.directory.with_extension("restarted");
+    let path = directory.join(original_path.file_name().unwrap());
+    fs::create_dir(&directory).unwrap();
+    fs::write(&path, &bytes).unwrap();
+    let (store, _) = fixture
+        .open_store(&directory, AMPLE_MEMORY_BYTES, &node.faults)
+        .await;
+
+    // Reads fail while the file is empty.
+    fs::write(&path, []).unwrap();
+    store
+        .discard_corrupt_proofs(1, fixture.context.parameters)
+        .await;
+    fs::write(&path, &bytes).unwrap();
+    store.delete_ended(1, &[1]).await;
+    assert!(!path.exists());
+    assert!(store.has_proof(1, get_id(&submission)));
+}

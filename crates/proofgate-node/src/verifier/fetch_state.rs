@@ -12,12 +12,14 @@ use proofgate_core::SubmissionId;
 use proofgate_transport::Status;
 use tokio::{sync::OnceCell, time::Instant};
 
+type Download = OnceCell<Result<Bytes, Status>>;
+
 #[derive(Default)]
 pub(super) struct FetchState {
     /// The latest round, and the duration of its longest fetch that has succeeded.
     longest_fetch: Mutex<(u64, Duration)>,
     /// The downloads in progress. A lease that expires during one may be granted to this verifier again.
-    downloads: Mutex<HashMap<SubmissionId, Weak<OnceCell<Bytes>>>>,
+    downloads: Mutex<HashMap<SubmissionId, Weak<Download>>>,
 }
 
 impl FetchState {
@@ -40,7 +42,7 @@ impl FetchState {
         duration * 2 * u32::from(latest_round == round)
     }
 
-    /// Returns the body of `id` from a download in progress, or else from `download`.
+    /// Returns the result of the download of `id` that is in progress, or else that of `download`.
     pub async fn share_download(
         &self,
         id: SubmissionId,
@@ -52,11 +54,12 @@ impl FetchState {
             let cell = downloads
                 .get(&id)
                 .and_then(Weak::upgrade)
+                .filter(|cell| !cell.initialized())
                 .unwrap_or_default();
             downloads.insert(id, Arc::downgrade(&cell));
             cell
         };
-        cell.get_or_try_init(|| download).await.cloned()
+        cell.get_or_init(|| download).await.clone()
     }
 }
 
@@ -84,18 +87,20 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn concurrent_download_is_shared_unless_it_fails() {
+    async fn concurrent_downloads_share_the_first_result() {
         let state = FetchState::default();
         let id = SubmissionId {
             bank: BankId(1),
             digest: Digest::default(),
         };
-        for (first_body, expected) in [(Some("first"), "first"), (None, "second")] {
+        for first_body in [Some("first"), None] {
             let (_, second) = tokio::join!(
                 state.share_download(id, download_after(5, first_body)),
                 state.share_download(id, download_after(1, Some("second")))
             );
-            assert_eq!(second.unwrap(), expected);
+            assert_eq!(second.ok(), first_body.map(Bytes::from));
+            let retry = state.share_download(id, download_after(1, Some("third")));
+            assert_eq!(retry.await.unwrap(), "third");
         }
         let other_id = SubmissionId {
             bank: BankId(2),
