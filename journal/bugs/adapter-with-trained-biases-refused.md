@@ -9,3 +9,5 @@
 **Fix:** A bias alone does not make a layer shared. The second name needs no counterpart, and is submitted with the values of the first.
 
 **Test:** `test_an_adapter_with_trained_biases_is_loaded` in `python/tests/test_equivalence.py`.
+
+**Cost:** Not measured.

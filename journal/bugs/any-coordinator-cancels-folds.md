@@ -5,3 +5,4 @@
 - **Cause.** The handler ignored its caller, and did not bound the count.
 - **Fix.** It accepts only the Raft leader, and at most the round's number of banks.
 - **Test.** `only_the_leader_requests_a_fold_and_only_of_the_banks_of_the_round`.
+- **Cost.** Not measured.

@@ -9,3 +9,5 @@
 **Fix:** The variant may stand between the two parts.
 
 **Test:** `an_index_gives_all_shards_and_a_shard_is_refused` in `crates/proofgate/src/checkpoint.rs`.
+
+**Cost:** Not measured.

@@ -9,3 +9,5 @@
 **Fix:** The credentials record the period in which their set of authorities is right, and are rebuilt at any time outside it.
 
 **Test:** `identity::tests::an_authority_is_trusted_again_once_the_clock_is_corrected` in the transport.
+
+**Cost:** Not measured.

@@ -9,3 +9,5 @@
 **Fix:** `model get`, `submit`, `receipt verify` and `audit fetch` have the same default. A second model tester found that `status` and `consortium update` were missed. Operators run these too, so they read `bank.toml` unless `identity/` is an operator's.
 
 **Test:** `repeated_submit::the_commands_of_a_bank_read_its_configuration_file_by_default` in the tests of operations.
+
+**Cost:** A script that runs beside a `bank.toml` now uses it.

@@ -6,3 +6,4 @@
 - **Fix.** The first order of settings is compared with what is in force, and takes the new default only with later rules. `resume` prints what it changes. A coordinator refuses an
   order that removes the version.
 - **Tests.** `the_first_order_of_settings_keeps_the_optimizer_under_version_1_and_prints_any_other`, `the_log_has_the_orders_that_are_refused_before_they_are_logged`.
+- **Cost.** Not measured.

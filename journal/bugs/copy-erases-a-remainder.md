@@ -5,3 +5,4 @@
 - **Cause.** Tensors counted as copies if their values and sums were equal, whatever earlier rounds had left in the optimizer state.
 - **Fix.** Their remainders and moments must be equal too.
 - **Test.** `equal_tensors_with_different_remainders_are_not_copied`.
+- **Cost.** Not measured.

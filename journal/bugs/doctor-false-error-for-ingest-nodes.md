@@ -9,3 +9,5 @@
 **Fix:** Only a missing majority of coordinators is an error, and the link is measured to one of them.
 
 **Test:** `doctor::doctor_tries_every_node_and_names_the_problems_of_a_host_and_its_key` in the tests of operations.
+
+**Cost:** Not measured.

@@ -9,3 +9,5 @@
 **Fix:** A dry run calls the same checks, except those of the capacity for the loaded model and roster, which need the replicated state.
 
 **Test:** `bad_input::invalid_models_and_settings_are_refused` in the tests of operations.
+
+**Cost:** Not measured.

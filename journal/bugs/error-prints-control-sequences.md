@@ -9,3 +9,5 @@
 **Fix:** The command line escapes every error that it prints.
 
 **Test:** `output::tests::an_error_keeps_its_lines_and_has_no_control_sequence`.
+
+**Cost:** Not measured.

@@ -9,3 +9,5 @@
 **Fix:** They are stored by their bits, and an 8-bit float is read as float32.
 
 **Test:** `test_an_excluded_tensor_of_any_dtype_is_loaded` in `python/tests/test_equivalence.py`.
+
+**Cost:** Not measured.

@@ -9,3 +9,5 @@
 **Fix:** It turns to the open round, if that trains another model.
 
 **Test:** `stored_outcomes::a_bank_whose_model_expires_before_its_download_ends_joins_the_open_round` in the client's tests.
+
+**Cost:** Not measured.

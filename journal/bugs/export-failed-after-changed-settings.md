@@ -9,3 +9,4 @@
   `operator checkpoints` lists only rounds whose files exist.
 - **Rejected.** A field of the state for the oldest round with audit data: nothing would sign it, so a leader's snapshot could have audit data deleted.
 - **Tests.** `an_export_follows_changed_settings_while_a_node_is_down`, `an_export_names_what_it_lacks_and_the_next_one_repairs_it`.
+- **Cost.** Not measured.

@@ -9,3 +9,5 @@
 **Fix:** It has those of the order record if the log lacks one, as the answer to an eviction does.
 
 **Test:** `export::an_export_from_survivors_has_an_order_that_no_log_has_kept` in the tests of operations.
+
+**Cost:** Not measured.

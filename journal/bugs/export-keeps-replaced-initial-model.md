@@ -9,3 +9,5 @@
 **Fix:** The commit of an export removes files of round 0 that are not those of the ordered initial model.
 
 **Test:** `export::an_export_drops_an_initial_model_that_was_replaced_before_round_1` in the tests of operations.
+
+**Cost:** Not measured.

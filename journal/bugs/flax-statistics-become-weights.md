@@ -9,3 +9,5 @@
 **Fix:** A vector counts as a scale only after a matrix; otherwise the list is refused. The parts of a tuple are joined with dots.
 
 **Test:** `test_the_statistics_of_a_flattened_tree_are_not_trained` in `python/tests/test_equivalence.py`.
+
+**Cost:** Not measured.

@@ -9,3 +9,5 @@
 **Fix:** It is replaced whenever the missing chunks exceed the trained tensors by 1 MiB. A download that fails leaves what it has received there, for the next model.
 
 **Test:** `frozen_tensors::` in the client's tests.
+
+**Cost:** Not measured.

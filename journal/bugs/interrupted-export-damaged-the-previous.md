@@ -7,3 +7,4 @@
   reports the stray files that earlier releases left, and passes.
 - **Rejected.** Exchanging two directories: it needs a hard link per file, and fails on a mount point.
 - **Tests.** `an_export_names_what_it_lacks_and_the_next_one_repairs_it`, `the_last_export_of_a_random_history_verifies_and_restores`.
+- **Cost.** Not measured.

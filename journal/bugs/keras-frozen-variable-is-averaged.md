@@ -9,3 +9,5 @@
 **Fix:** Only a variable that was created as non-trainable can be a statistic, and its whole name is matched.
 
 **Test:** `test_a_variable_that_nothing_changes_is_frozen` in `python/tests/test_keras.py`.
+
+**Cost:** Not measured.

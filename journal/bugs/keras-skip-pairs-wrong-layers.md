@@ -11,3 +11,5 @@ And where the bank's generated names started at `dense_1`, a pattern for the mod
 A second model tester showed two gaps, which are refused too: a skipped name that has another position on each side, and the list of `get_weights()` with a layer that only the bank has.
 
 **Test:** `test_a_skipped_layer_on_each_side_shifts_no_other_layer` and `test_a_pattern_that_matches_another_position_on_each_side_is_refused` in `python/tests/test_keras.py`.
+
+**Cost:** Not measured.

@@ -10,6 +10,8 @@
 
 **Test:** `test_layers_in_another_order_are_refused` in `python/tests/test_keras.py`.
 
+**Cost:** Not measured.
+
 ## Open
 
 A layer of Keras 2 lists its frozen weights last. A model tester froze `dense_3` within a custom layer, and it was swapped with `dense_4`. `test_known_issue_a_numbered_layer_that_freezing_has_moved_is_refused` shows it.

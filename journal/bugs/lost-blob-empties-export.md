@@ -9,3 +9,5 @@
 **Fix:** The timeout of a blob that nobody has listed skips only other such blobs. `missing_model` names the model, and a `rollback` or `load-model` continues. The order is still certified: banks and auditors derive from the orders alone that it is due, so the signers cannot skip it.
 
 **Test:** `export::a_lost_model_raises_an_alarm_and_the_export_has_the_earlier_ones` in the tests of operations.
+
+**Cost:** Not measured.

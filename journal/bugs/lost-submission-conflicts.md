@@ -21,3 +21,5 @@
 | Refuse such file systems | That would cost every round |
 
 **Test:** `resends::a_bank_that_has_lost_its_accepted_submission_gets_the_receipt` in the tests of operations.
+
+**Cost:** One more call after a refusal.

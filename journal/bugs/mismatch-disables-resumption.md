@@ -7,3 +7,5 @@ Found by a reading of the code. After one faulty node had answered that a body d
 **Fix.** It is set for each node only until that node has granted credit to such a call, and so has discarded its bytes.
 
 **Test.** `failover::upload_resumes_at_the_node_that_follows_a_mismatch`.
+
+**Cost.** Not measured.

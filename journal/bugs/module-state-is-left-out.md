@@ -9,3 +9,5 @@
 **Fix:** Tensors and floats in the extra state, and wrapped buffers, count as buffers; any other object is refused by name. `named_parameters()` also identifies a parameter.
 
 **Test:** `test_a_module_computes_the_model_and_submits_its_training` in `python/tests/test_equivalence.py`. Also `test_the_buffers_of_a_wrapped_pytorch_module_are_loaded_and_submitted` in `test_keras.py`.
+
+**Cost:** Not measured.

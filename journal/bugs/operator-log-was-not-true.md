@@ -6,3 +6,4 @@
   from the round's result when it is read.
 - **Rejected.** Letting the coordinator log its refusal: one liar could then block any order, such as its own revocation.
 - **Tests.** `the_log_has_the_orders_that_are_refused_before_they_are_logged`, `abort_is_refused_once_a_coordinator_has_signed_the_model`.
+- **Cost.** Not measured.

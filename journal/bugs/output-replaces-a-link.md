@@ -11,3 +11,5 @@
 **Failed attempt:** `canonicalize` refused a link whose target does not exist yet, and the descriptor of an unlinked file. A second model tester found that 0.3 wrote both. Once `Model.save` used the same function, an open `NamedTemporaryFile` read nothing, which broke the examples. A file that the process has open for writing is therefore written in place.
 
 **Test:** `repeated_submit::an_output_file_keeps_its_symbolic_links_and_its_mode` in the tests of operations.
+
+**Cost:** Not measured.

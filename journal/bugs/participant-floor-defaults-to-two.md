@@ -5,3 +5,4 @@
 - **Cause.** The default suited a trial.
 - **Fix.** `setup issue`, `consortium create` and `operator upgrade` require `--participant-floor`. No default suits both ten banks and 3,000.
 - **Test.** The deployment tests run `setup issue` without it.
+- **Cost.** Scripts that run these commands need the option.

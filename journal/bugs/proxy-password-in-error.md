@@ -9,3 +9,5 @@
 **Fix:** It is printed only if it has the characters of a key.
 
 **Test:** `config::a_syntax_error_shows_no_password` in the client's tests.
+
+**Cost:** Not measured.

@@ -5,3 +5,4 @@
 - **Cause.** It audited every round against the current floor.
 - **Fix.** If the operators' latest sizes meet the floor, or are removed, an earlier round is audited against its own floor and named in the output. `audit verify` of that round alone still fails.
 - **Test.** The last steps of the test of `set-sizes` in `crates/proofgate/tests/operations/sizes.rs`.
+- **Cost.** Not measured.

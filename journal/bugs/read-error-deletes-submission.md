@@ -9,3 +9,5 @@
 **Fix:** Only a file whose checksum or encoding is wrong is skipped. Any other stays until a later call.
 
 **Test:** `stored_outcomes::a_submission_that_cannot_be_read_is_kept_and_completed_later` in the client's tests.
+
+**Cost:** Not measured.

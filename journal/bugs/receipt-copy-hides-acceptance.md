@@ -9,3 +9,5 @@
 **Fix:** The outcome is printed with the path of the stored receipt. The command still exits with status 1, and its error says that the update is accepted.
 
 **Test:** `repeated_submit::the_acceptance_is_reported_although_the_receipt_cannot_be_copied` in the tests of operations.
+
+**Cost:** Not measured.

@@ -9,3 +9,5 @@
 **Fix:** A stored receipt or signed refusal is the answer. A refusal of the key is not, since the submission can be accepted under a rotated one. `send_with_options` still asks the service, for the simulation.
 
 **Test:** `stored_outcomes::a_receipt_is_the_answer_after_the_service_has_forgotten_it` in the client's tests. Also `a_signed_refusal_is_the_answer_without_a_second_commitment`.
+
+**Cost:** Not measured.

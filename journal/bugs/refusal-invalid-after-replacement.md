@@ -9,3 +9,5 @@
 **Fix:** Both files carry the signed changes, in an optional field that earlier releases ignore.
 
 **Test:** `stored_outcomes::the_outcomes_of_new_coordinators_are_obtained_and_verify_against_the_founders` in the client's tests.
+
+**Cost:** Not measured.

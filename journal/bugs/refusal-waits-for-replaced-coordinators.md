@@ -9,3 +9,5 @@
 **Fix:** While it waits for them, and after a failure, it asks for the round, which brings the new committee.
 
 **Test:** `stored_outcomes::the_outcomes_of_new_coordinators_are_obtained_and_verify_against_the_founders` in the client's tests.
+
+**Cost:** Not measured.

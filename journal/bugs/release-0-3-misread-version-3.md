@@ -6,3 +6,4 @@
 - **Cause.** Settings of version 3 have the encoding of version 2, so nothing failed to decode.
 - **Fix.** Every order is logged as `Command::OperateV2`, which 0.3 cannot decode. A bundle that 0.3 cannot audit has format version 4.
 - **Tests.** `every_order_is_logged_in_a_field_that_release_0_3_refuses`, `a_bundle_has_the_version_of_the_earliest_release_that_reads_its_orders`.
+- **Cost.** Release 0.3 cannot read the log after any new order.

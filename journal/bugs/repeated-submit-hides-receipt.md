@@ -9,3 +9,5 @@
 **Fix:** It looks up the round of these weights first, and returns that receipt, also to a bank that is revoked or reaches no coordinator. If that round was aborted, or the base is the latest model again, the weights belong to the next round.
 
 **Test:** `repeated_submit::the_receipt_is_returned_after_its_round_and_to_a_revoked_bank` in the tests of operations.
+
+**Cost:** Not measured.

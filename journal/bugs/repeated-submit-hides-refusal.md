@@ -9,3 +9,5 @@
 **Fix:** It returns a stored refusal too, unless the round was aborted or its model is the latest again.
 
 **Test:** `resends::a_late_repetition_of_a_lost_submission_neither_hides_nor_resends_its_update` in the tests of operations.
+
+**Cost:** Not measured.

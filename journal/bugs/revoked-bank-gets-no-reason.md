@@ -9,3 +9,5 @@
 **Fix:** A denial first completes the saved submissions that have no stored outcome, and is then explained.
 
 **Test:** `repeated_submit::the_receipt_is_returned_after_its_round_and_to_a_revoked_bank` in the tests of operations.
+
+**Cost:** Not measured.

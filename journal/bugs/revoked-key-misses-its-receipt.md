@@ -9,3 +9,5 @@
 **Fix:** It tells the bank to try again until the receipt is signed.
 
 **Test:** `folds::bank_that_is_revoked_after_its_acceptance_gets_the_receipt` in the fault tests.
+
+**Cost:** Not measured.

@@ -9,3 +9,5 @@
 **Fix:** The wait for a certificate does so too. `submit --wait` still exits with 1, because its update has a receipt.
 
 **Test:** `bank_answers::a_bank_that_is_revoked_before_the_end_of_its_round_gets_the_reason` in the tests of operations.
+
+**Cost:** Not measured.

@@ -7,3 +7,4 @@
 - **Fix.** The order goes without bytes first. Only if a majority lacks the model is it uploaded, to one coordinator at a time, for as long as it advances. The export has round 0, whose
   hash comes from its order. The profile of a rollback is compared with its certificate.
 - **Tests.** `a_model_is_uploaded_once_and_only_if_the_cluster_lacks_it`, `an_export_names_what_it_lacks_and_the_next_one_repairs_it`.
+- **Cost.** Not measured.

@@ -5,3 +5,4 @@
 - **Cause.** The command took any certificate with the same model for its own.
 - **Fix.** It looks up the index of its order, and accepts only a certificate of that order or a later one. A cluster without banks refuses the order, which could not be carried out.
 - **Test.** `simultaneous_rollbacks_leave_no_order_pending`.
+- **Cost.** Not measured.

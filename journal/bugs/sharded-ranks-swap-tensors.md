@@ -9,3 +9,5 @@
 **Fix:** Every loop that makes a collective call, in `load_into` and in `submit`, visits the names in sorted order. `src_data_rank=None` would avoid the scatter, but PyTorch 2.6 lacks it, and the gather needs the order anyway.
 
 **Test:** `test_ranks_load_submit_and_stop_alike` in `python/tests/test_ranks.py`. Its ranks have different hash seeds, and it uses PEFT itself, which was only mocked before.
+
+**Cost:** Not measured.

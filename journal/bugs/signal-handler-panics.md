@@ -9,3 +9,5 @@
 **Fix:** A call runs in slices of 100 ms, and the handlers run between them.
 
 **Test:** `test_a_signal_handler_can_call_the_package_during_a_wait` in `python/tests/test_bank.py`.
+
+**Cost:** Not measured.

@@ -7,3 +7,4 @@
 - **Fix.** A coordinator signs only for the header's bank: with its enrolled key, or with a former key about that key's own headers. Any other key gets only `unknown_bank`, and only
   while its id is free. `Submit` refuses an unenrolled key before it looks at the ledger.
 - **Test.** `no_other_key_gets_the_outcome_of_a_bank_or_a_signed_refusal_of_it`.
+- **Cost.** Not measured.

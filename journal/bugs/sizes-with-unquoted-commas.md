@@ -10,6 +10,8 @@
 
 **Test:** `sizes_file::tests::invalid_or_ambiguous_cell_is_named_with_its_line`.
 
+**Cost:** Some valid tables are refused.
+
 ## Open
 
 A valid row such as `1,First,n/a,60000,12` is refused too, if another row has a number in its third column and none after the size. The message names the remedy: remove the column after `size`. `known_issue_column_of_text_and_numbers_is_accepted` shows it.

@@ -9,3 +9,5 @@
 **Fix:** They are also compared with the module's own names. A stored tensor that is only partly made of skipped ones is refused.
 
 **Test:** `test_skip_applies_to_the_names_in_the_module` in `python/tests/test_checkpoints.py`.
+
+**Cost:** Not measured.

@@ -11,3 +11,5 @@
 **Failed attempt:** any later load of a module replaced its record. A model tester showed that a copy from before that load then published a private head, within one round.
 
 **Test:** `test_a_skip_counts_in_its_round_and_not_after_an_abort` in `python/tests/test_equivalence.py`.
+
+**Cost:** Not measured.

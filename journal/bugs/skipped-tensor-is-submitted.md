@@ -9,3 +9,5 @@
 **Fix:** The record of the load has every skipped name, and `submit` sends the model's verified values for them. `load_into` also takes the verified values now, and not the arrays that the caller may have changed.
 
 **Test:** `test_a_module_computes_the_model_and_submits_its_training` in `python/tests/test_equivalence.py`. Also `test_a_private_head_of_another_shape_is_not_submitted`.
+
+**Cost:** Not measured.

@@ -9,3 +9,5 @@
 **Fix:** `send` looks for the round's stored outcome after the submission is saved. A process removes its submission only after it has stored the outcome, so one of the two is always found.
 
 **Test:** `stored_outcomes::a_slow_process_returns_the_receipt_of_the_other_one` in the client's tests.
+
+**Cost:** Not measured.

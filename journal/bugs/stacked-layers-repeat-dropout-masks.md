@@ -9,3 +9,5 @@
 **Fix:** A `U32` tensor whose last name component is `count` is a counter, whatever its shape. The model's file does not change.
 
 **Test:** `test_a_tree_keeps_the_counters_of_stacked_layers` in `python/tests/test_equivalence.py`.
+
+**Cost:** Not measured.

@@ -9,3 +9,4 @@
 - **The cluster itself** could not go on, since a revocation might be in a survivor's log without being marked as committed. The [order record](eviction-counts-empty-disks.md) has removed that obstacle: the eviction of an unused id restarts Raft with every member, order and certificate. The manual and `status` still sent the operator to a new cluster, and now name that command. With training banks, 6 of 6 such restarts of 4 or 6 coordinators took about 1 s each and ended in a complete export.
 - **Not fixed.** The restart needs an operator, and aborts an unsealed round. Two survivors of four do hold every committed entry, but a Raft id belongs to one log, so they are no quorum for an election or for the change that admits the new disks. Votes of empty disks that count only with every intact one would be another election protocol.
 - **Test.** `half_of_the_coordinators_give_out_what_a_new_cluster_continues_from`, `eviction_of_an_unused_id_restarts_a_cluster_that_has_lost_two_of_four_disks`, `known_issue_cluster_continues_after_half_of_the_coordinators_have_lost_their_disks`.
+- **Cost.** One more sync per round, which was not timed by itself.

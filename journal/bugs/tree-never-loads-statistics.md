@@ -9,3 +9,5 @@
 **Fix:** The history is kept per bank and set of names. A dict whose statistics and counters equal those that the first call replaced counts as new.
 
 **Test:** `test_a_tree_gets_the_statistics_first_and_then_keeps_what_a_module_does` in `python/tests/test_equivalence.py`.
+
+**Cost:** Not measured.
