@@ -3,7 +3,7 @@
 One entry per design decision: the problem, the options that were tried, their figures and the failures. The figures are those of
 their time; [docs/](../docs) has the current ones.
 
-[bugs/](bugs) has one file per bug: who found it, how it showed, its cause, the fix or the failed attempts, and its test.
+[The list of bugs](bugs/README.md) links one file per bug: who found it, how it showed, its cause, the fix or the failed attempts, its test and its cost.
 
 | Entry | Question |
 |---|---|

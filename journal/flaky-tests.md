@@ -50,7 +50,7 @@ Bursts of load on three cores reproduced none of three later failures in 17 runs
 - **The wait that names a late verifier** stopped the verifiers after their start, when they were already in a poll for work, so the round could be sealed. They are now stopped before it.
 - **The uploads that fall silent together** used the placement of the cluster's first moments, which names coordinators. Those refused the calls, and the links went down before three banks had reached one node.
   The banks now wait for the placement on ingest nodes. It failed in 3 of 16 parallel runs before, and in none of 48 after.
-  One more failure, with five suites at once, followed a leader's resignation during the outage. By reading, a new leader does not inherit a shared outage, and detects only those of the last 3 s. That is not fixed.
+  One more failure, with five suites at once, followed a leader's resignation during the outage. By reading, a new leader does not inherit a shared outage, and detects only those of the last 3 s. That was [a bug](bugs/shared-outage-and-a-new-leader.md).
 - **The upload that resumes after a loss of its upstream** once sent 165% of its body, for an unknown cause. At a load average over 300 it sent 176 to 189% in 3 of 22 runs, because nodes that were slow or had lost
   the leader sent it elsewhere. It passed 48 runs at a load average of 90, and is unchanged.
 - **The repeated update after an eviction** was a bug of the signer's record.

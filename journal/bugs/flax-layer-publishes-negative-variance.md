@@ -12,3 +12,5 @@
 two model testers showed that patterns in `skip` and `exclude` then missed them.
 
 **Test:** `test_the_variance_of_a_wrapped_jax_module_is_a_variance` in `python/tests/test_keras.py`, with a stand-in for the layer, as the tests run Keras on PyTorch. The tester's script passes with the real one.
+
+**Cost:** Not measured.

@@ -11,3 +11,5 @@
 The same change drops the records of repeated loads into dicts that nothing else refers to. They kept every such dict alive for the round.
 
 **Tests:** `test_a_skip_that_matches_nothing_is_refused` and `test_repeated_loads_retain_no_earlier_dict_or_record` in `python/tests/test_equivalence.py`.
+
+**Cost:** Not measured.

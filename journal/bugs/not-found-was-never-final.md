@@ -6,3 +6,4 @@
 - **Fix.** It is final once a majority of coordinators has said so, and no other source is delivering. A download always includes the coordinators among its sources, and goes on
   when no majority can name new ones.
 - **Test.** `an_export_follows_changed_settings_while_a_node_is_down`.
+- **Cost.** Not measured.

@@ -7,3 +7,4 @@
 - **Fix.** Both count banks; a node counts a bank's completed upload once per round.
 - **Tests.** `three_silent_uploads_of_one_bank_are_no_shared_outage`, `repeated_upload_counts_once_per_bank_and_round`.
 - **The tester's case** expects the short wait for a silent bank, which is no longer the default. A copy with `silence_timeout = "1s"` and the same limits passes.
+- **Cost.** Not measured.

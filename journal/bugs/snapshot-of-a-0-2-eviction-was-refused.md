@@ -6,3 +6,4 @@
 - **Fix.** A coordinator that starts on such a snapshot takes a new one, once the proposal is settled.
 - **Rejected.** Accepting the old form: a lying leader could then shrink the committee after any eviction.
 - **Test.** `a_lost_disk_is_refilled_after_an_eviction_by_release_0_2`.
+- **Cost.** Not measured.

@@ -8,3 +8,5 @@ At 2,000,000 parameters each has 5 MB, and the reserve on the disk covers few of
 **Fix.** Before it writes a fold, a coordinator deletes the round's other sums, except for the logged one, the new fold's base and the latest two. Those two cover a request that arrives after its successor.
 
 **Test.** `folds::folds_that_no_majority_stores_do_not_accumulate`.
+
+**Cost.** Not measured.

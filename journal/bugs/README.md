@@ -1,0 +1,267 @@
+# Bugs
+
+Each file says who found the bug, how it showed, its cause, the fix or the failed attempts, its test and its cost.
+The [known issues](../../README.md#known-issues) rank the open ones.
+
+## Open, in whole or in part
+
+- [Abort waits for a missing signer](abort-waits-for-a-missing-signer.md)
+- [Banks that reach no coordinator](banks-that-reach-no-coordinator.md)
+- [The running statistics of a PEFT base drifted from the published model](base-statistics-drift-under-an-adapter.md)
+- [The default step withheld the coefficient of a raw feature](compact-step-withholds-a-small-weight.md)
+- [An eviction counted empty disks as witnesses, and dropped a confirmed order](eviction-counts-empty-disks.md)
+- [After an eviction, a refused submission became `late`](false-late-after-eviction.md)
+- [Keras variables with equal shapes were swapped](keras-variables-are-swapped.md)
+- [A replacement under a lying leader lost the last rounds, or a confirmed order](last-rounds-at-replaced-member.md)
+- [A bank that had lost its saved submission got `commitment_conflict`](lost-submission-conflicts.md)
+- [One bank in 20 poisoned running statistics, and rare features were clipped](one-bank-poisons-running-statistics.md)
+- [A repeated eviction leaves an aborted round without its announcement](open-aborted-round-lacks-announcement.md)
+- [An earlier committee's majority verifies a receipt or an abort](open-earlier-committee-accepts-minority.md)
+- [One site can fork a committee of 3, 5 or 7](open-fork-of-odd-committee.md)
+- [A hacked coordinator can pad the others' state](open-hostile-raft-peer.md)
+- [An intact file stays set aside after a wrong read](open-intact-file-stays-set-aside.md)
+- [A lying leader can close early, leave banks out and stall](open-lying-leader-leaves-banks-out.md)
+- [Published models reveal single records](open-models-reveal-records.md)
+- [A proof does not show that training ran](open-no-proof-of-training.md)
+- [With cut links and a member down, the one coordinator that reaches a majority may not be elected](open-partial-links-elect-no-leader.md)
+- [Behind a proxy, an early outage can cost a slow bank its round](open-proxy-repeats-an-upload.md)
+- [A lying leader can apply a refused order](open-refused-order-is-applied.md)
+- [A bank that restarts just before the deadline is late if its first coordinators are silent](open-restart-just-before-the-deadline.md)
+- [A restored cluster repeats the warm-up, and so discards the momentum](open-restore-repeats-the-warm-up.md)
+- [An upload stays on a second slow path](open-second-slow-path.md)
+- [A site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
+- [A round may not end if every site's link is too thin](open-thin-links-stall-a-round.md)
+- [Unexplained observations](open-unexplained-observations.md)
+- [With few banks, a node that no bank reaches may raise no alarm](open-unreachable-node-with-few-banks.md)
+- [One key holder decides too much, or too little, about a mask](open-wrong-mask.md)
+- [Faults of an eviction after several lost disks](restart-after-lost-disks.md)
+- [Restored machine votes before its peers answer](restored-machine-votes-before-its-peers-answer.md)
+- [`Model.save` changed a module that was loaded from its file](save-rewrites-a-mapped-file.md)
+- [The guide's training loop crashed a bank under FSDP2 or DDP](sharded-ranks-stop-at-different-steps.md)
+- [With sizes, the sum of ten banks nearly was one update](sizes-expose-the-largest-of-ten-banks.md)
+- [An unquoted comma made `set-sizes` sign a wrong size](sizes-with-unquoted-commas.md)
+- [Starting node needs a majority](starting-node-needs-a-majority.md)
+- [With half of the coordinators lost, the survivors gave out no model](survivors-gave-out-no-model.md)
+- [Timers run during outages](timers-run-during-outages.md)
+- [An upgrade cannot judge what a liar has logged before it](upgrade-trusts-the-log-of-a-liar.md)
+- [One bank with a wrong mean held the running mean far off](wrong-mean-holds-the-running-mean.md)
+
+## Fixed
+
+- [A round that an eviction aborted at its opening had no announcement](aborted-round-without-announcement.md)
+- [PEFT adapters with trained biases were refused](adapter-with-trained-biases-refused.md)
+- [An adapter with a name was refused, and a 16-bit client could be missed](adapters-and-16-bit-clients-unrecognized.md)
+- [An added operator could not finish an eviction](added-operator-cannot-evict.md)
+- [The age of an alarm froze when its node stopped](alarm-age-freezes.md)
+- [Any coordinator could cancel the leader's folds](any-coordinator-cancels-folds.md)
+- [An applied `configure` was reported as refused](applied-order-reported-as-refused.md)
+- [One bank held every round open for 10 minutes](bank-fakes-upload-backlog.md)
+- [Behind a congested link, a node dropped every upload as too slow](block-timeout-drops-every-upload.md)
+- [Bodies fill the disk of the log](bodies-fill-the-disk-of-the-log.md)
+- [A cancelled replacement and an eviction stopped the cluster for good](cancelled-replacement-stops-the-cluster.md)
+- [Cancelled uploads kept running outside their bank's limits](cancelled-uploads-keep-running.md)
+- [A certificate without a pinned key could read the cluster, stop its rounds or lead it](certificate-alone-reads-and-stalls.md)
+- [A page of certificates could exceed its size limit](certificate-page-exceeds-its-limit.md)
+- [Checker excuses faults of the service](checker-excuses-faults-of-the-service.md)
+- [The index of a checkpoint's variant was refused](checkpoint-variant-refused.md)
+- [A clock that passed the expiry of the authority cut a node off until its restart](clock-jump-removes-the-authority.md)
+- [`coordinate_bound` or `scale` left a tenth of an update that was inside both bounds](coarse-steps-shrink-updates.md)
+- [`model get` and `submit` ignored the `bank.toml` that `doctor` approved](command-line-ignores-bank-toml.md)
+- [The compact step separated equal tensors](compact-step-separates-equal-tensors.md)
+- [A concurrent submit hides the receipt](concurrent-submit-hides-receipt.md)
+- [`configure` changed the optimizer or the rules without saying so](configure-changed-the-rules-silently.md)
+- [Congested links refuse banks](congested-links-refuse-banks.md)
+- [Congestion moves uploads endlessly](congestion-moves-uploads-endlessly.md)
+- [Open connections outlived the removal of their authority](connections-outlive-their-authority.md)
+- [A rare feature lost its variance after many batches](constant-input-not-recognized.md)
+- [Copy at the same site](copy-at-the-same-site.md)
+- [A copy in the compact step erased a remainder](copy-erases-a-remainder.md)
+- [Corrupt copies counted as stored, so single faults in turn lost a published model](corrupt-copies-count-as-stored.md)
+- [A cut leader with a failing disk keeps leading](cut-leader-with-a-failing-disk.md)
+- [Cut link between followers](cut-link-between-followers.md)
+- [A cut-off or evicted coordinator held banks' polls for 30 s](cut-off-coordinator-holds-polls.md)
+- [A replacement completed with a newcomer that had died](dead-newcomer-takes-a-seat.md)
+- [Deadline seen too late](deadline-seen-too-late.md)
+- [A coordinator whose data directory was deleted kept voting](deleted-log-takes-writes.md)
+- [`doctor` failed for a bank that reaches only coordinators](doctor-false-error-for-ingest-nodes.md)
+- [Health was `healthy` while a drained coordinator was down](drained-coordinator-down-is-healthy.md)
+- [Drained coordinators verified nothing, and rounds stalled](drained-coordinators-verify-nothing.md)
+- [`configure --dry-run` approved values that `configure` refuses](dry-run-checks-nothing.md)
+- [`audit fetch` of 0.3 failed with a decoding error](earlier-auditor-got-a-decoding-error.md)
+- [Elections never back off](elections-never-back-off.md)
+- [An erased body was reported as corrupt](erased-body-reported-as-corrupt.md)
+- [A damaged model file put control sequences on the terminal](error-prints-control-sequences.md)
+- [An eviction erased refusals from the history](eviction-erases-refusals-from-history.md)
+- [After an eviction, a bank resent the update of a sealed round](eviction-hides-a-seal.md)
+- [An eviction named a coordinator that its own site had replaced](eviction-names-a-replaced-coordinator.md)
+- [An eviction undid the revocations and the pause of release 0.1](eviction-undid-what-0-1-had-set.md)
+- [Excluded complex and 8-bit float tensors failed in Python](excluded-dtypes-refused.md)
+- [A model that expired during its download ended the bank's loop](expired-download-ends-loop.md)
+- [`client_certificate_expiring` named a bank that had renewed](expiry-alarm-outlasts-a-renewal.md)
+- [The export failed, or omitted proofs, after a setting had changed](export-failed-after-changed-settings.md)
+- [An export from survivors lacked a revocation that the order records had](export-ignores-order-record.md)
+- [An export kept a replaced initial model, and failed its verification](export-keeps-replaced-initial-model.md)
+- [An export omitted a model that an operator had loaded](export-omitted-loaded-models.md)
+- [`disk_replaced` for every new coordinator, and `unreachable_from_banks` for a dead node](false-alarms-for-new-and-dead-nodes.md)
+- [Faults that no test injected](faults-that-no-test-injected.md)
+- [A `FlaxLayer` published a negative variance](flax-layer-publishes-negative-variance.md)
+- [Running statistics in a list of Flax leaves were trained](flax-statistics-become-weights.md)
+- [Flower's `LocalDpMod` ended `run_client`](flower-local-noise-ends-client.md)
+- [A fold outlasts its round](fold-outlasts-its-round.md)
+- [Folds fail while bodies exist](folds-fail-while-bodies-exist.md)
+- [Folds forgotten at restart](folds-forgotten-at-restart.md)
+- [A coordinator started on another cluster's data](foreign-restart-file.md)
+- [A partly equal base was downloaded again and again](frozen-tensors-downloaded-again.md)
+- [A disk that was full for a moment ended the bank's loop](full-disk-ends-loop.md)
+- [The history had gaps, and ended early](history-gaps.md)
+- [A hung disk accumulates writes](hung-disk-accumulates-writes.md)
+- [A hung disk of one ingest node paused the body window](hung-ingest-disk-pauses-body-window.md)
+- [Hung ingest disks get banks refused](hung-ingest-disks-refuse-banks.md)
+- [Hung leader disk](hung-leader-disk.md)
+- [After an eviction, running ingest nodes missed revocations](ingest-nodes-miss-revocations.md)
+- [`identity install` copied a private key into a public file](install-exposes-a-private-key.md)
+- [`setup install` silently skipped the format](install-skips-the-format.md)
+- [An interrupted export made the previous one invalid](interrupted-export-damaged-the-previous.md)
+- [`keep_statistics` survived `operator load-model` on three paths](kept-statistics-outlast-a-replacement.md)
+- [A frozen Keras variable became a running statistic](keras-frozen-variable-is-averaged.md)
+- [Keras kept an old `Normalization` layer after `load_into`](keras-normalization-stays-stale.md)
+- [`skip` paired the wrong layers of a Keras model](keras-skip-pairs-wrong-layers.md)
+- [A Keras variable that is neither trained nor a statistic kept its initial value](keras-state-keeps-initial-value.md)
+- [`late` became `absent` once its recorders lost their disks](late-outcome-lost-with-its-recorders.md)
+- [After a lost submission, a bank was told `late` for an update in the model, and sent it again](late-repetition-hides-receipt.md)
+- [Seven leads on what one client can do to a node](leads-on-guards.md)
+- [One lost model left an export without any model, and raised no alarm](lost-blob-empties-export.md)
+- [A silent member delayed its own replacement by one timeout per lost blob](lost-blobs-delay-a-join.md)
+- [Masked updates outlived their round after a disk fault](masked-updates-outlive-a-disk-fault.md)
+- [One node's mismatch kept an upload from resuming](mismatch-disables-resumption.md)
+- [`load_into` accepted a module that lacked frozen layers](missing-frozen-layer-is-ignored.md)
+- [A `skip` that matched nothing was ignored](misspelt-skip-is-ignored.md)
+- [Tensors of a module were left out of the model, or got the wrong role](module-state-is-left-out.md)
+- [Idle connections to the monitoring port used up a node's files](monitor-connections-use-all-files.md)
+- [A column that all banks began to fill ruined the model](new-column-ruins-the-model.md)
+- [A coordinator with an old or empty data directory and a full disk exited at each start](new-log-on-a-full-disk.md)
+- [A bank that started at an evicted coordinator stayed there](new-session-at-evicted-coordinator.md)
+- [A coordinator that started without a majority never raised `no_leader`](no-alarm-after-a-start-without-majority.md)
+- [No successor with one member down](no-successor-with-one-member-down.md)
+- [A request for an expired blob timed out while a node was down](not-found-was-never-final.md)
+- [One bank's three headers counted as a shared outage](one-bank-counts-as-three.md)
+- [One bank with 30% of the weight set the running statistics](one-heavy-bank-sets-the-statistics.md)
+- [`operator log` omitted refusals, and showed a failed abort as done](operator-log-was-not-true.md)
+- [Shifts in opposite directions cancelled their support](opposite-shifts-cancel-their-support.md)
+- [A slow `load-model` lost a part of its model, and stalled the cluster](ordered-model-collected-as-garbage.md)
+- [`enroll`, `register`, `rotate-key` and `add-operator` accepted invalid certificates](orders-accept-invalid-certificates.md)
+- [An outage of a shared link moves uploads](outage-of-a-shared-link-moves-uploads.md)
+- [`--output` replaced a symbolic link, and the mode of a file](output-replaces-a-link.md)
+- [A hacked holder could spend an honest ingest node's budget](padding-spends-honest-budget.md)
+- [`participant_floor` defaulted to 2, for good](participant-floor-defaults-to-two.md)
+- [Two impaired coordinators cost a bank its round](partition-and-thin-link-refuse-a-bank.md)
+- [A replaced coordinator that missed its replacement never exited](paused-leaver-never-exits.md)
+- [A power loss at a bank drops a saved receipt or refusal](power-loss-drops-saved-outcomes.md)
+- [The child that parses proofs could trace or kill its coordinator](proof-child-shares-the-user.md)
+- [Retained proofs were deleted before they were copied](proofs-deleted-before-their-copy.md)
+- [A syntax error on the `proxy` line printed the password](proxy-password-in-error.md)
+- [A quarter of the banks made the step 6.25 times as long](quarter-of-the-banks-sets-the-step-gain.md)
+- [Raising `class_floor` made every export invalid](raised-class-floor-invalidates-exports.md)
+- [A rare feature lost its variance if its owner skipped rounds](rare-feature-decays-without-its-owner.md)
+- [A read error deleted a saved submission](read-error-deletes-submission.md)
+- [Readers of stored models each loaded a copy](readers-load-copies-of-models.md)
+- [Two of four coordinators were "ready" after an eviction](ready-without-a-majority-of-seats.md)
+- [Receipt before fold](receipt-before-fold.md)
+- [An unwritable `--receipt` hid the acceptance](receipt-copy-hides-acceptance.md)
+- [A bank with a receipt was told that its submission was refused](receipted-update-reported-as-refused.md)
+- [A `revoked_bank` refusal became `late`, or an unknown outcome](refusal-changes-after-rotation.md)
+- [A genuine refusal did not verify after a replacement](refusal-invalid-after-replacement.md)
+- [A refused bank that reached one coordinator waited for an hour](refusal-needs-two-reachable-coordinators.md)
+- [A refusal was never confirmed after coordinators were replaced](refusal-waits-for-replaced-coordinators.md)
+- [Refused commitments padded the replicated state by 4.5 MiB per bank](refused-commitments-pad-state.md)
+- [Release 0.3 misread version 3 of the rules](release-0-3-misread-version-3.md)
+- [Repeated bytes raise the upload rate](repeated-bytes-raise-the-upload-rate.md)
+- [`setup issue`, repeated after an error, pinned a withdrawn operator](repeated-issue-pins-a-withdrawn-operator.md)
+- [A repeated `proofgate submit` hid its receipt](repeated-submit-hides-receipt.md)
+- [A repeated `proofgate submit` hid the refusal of its submission](repeated-submit-hides-refusal.md)
+- [A running bank kept the statistics of a replaced model](replaced-model-keeps-old-statistics.md)
+- [After an upgrade from 0.1, one replacement made every snapshot invalid](replacement-after-upgrade-changed-its-site.md)
+- [Replacements in quick succession lost the history](replacements-lose-the-history.md)
+- [A replay from a smaller committee was `malformed`](replay-refused-as-malformed.md)
+- [A replayed tick counts as recent](replayed-tick-counts-as-recent.md)
+- [An honest bank was refused after every operator's abort](resend-refused-after-unsealed-abort.md)
+- [A node that restarted at once made its banks upload from the start](restarted-node-discards-uploads.md)
+- [A restore dropped a model that awaited the end of a round](restore-drops-ordered-model.md)
+- [Banks sent their updates again in a restored cluster](restore-resends-updates.md)
+- [Restored machine after peer restart](restored-machine-after-peer-restart.md)
+- [Retained proofs take the reserve](retained-proofs-take-the-reserve.md)
+- [Planned replacements lost retained proofs](retained-proofs-were-never-copied-again.md)
+- [A revocation could be refused, and a rotation left the old key's submission](revocation-refused-or-incomplete.md)
+- [A revoked bank that had ever submitted never got `revoked_bank`](revoked-bank-gets-no-reason.md)
+- [A revoked bank got the next model through calls that were waiting](revoked-bank-reads-through-waiting-calls.md)
+- [A key that was revoked during `submit` got no outcome](revoked-key-misses-its-receipt.md)
+- [A revoked ingest node or verifier kept running](revoked-nodes-keep-running.md)
+- [A bank that was revoked while it awaited the end of a round got no reason](revoked-while-awaiting-the-end.md)
+- [Some models could not be restored](rollback-failed-for-listed-rounds.md)
+- [The round after a rollback lost the step gain](rollback-loses-the-step-gain.md)
+- [An upgraded bank sent an update of release 0.1 or 0.2 again](rollback-resends-update-of-earlier-release.md)
+- [After an eviction, `operator roster` said "from round 0"](roster-names-round-zero.md)
+- [Round trip minimum outlives its path](round-trip-minimum-outlives-its-path.md)
+- [The same weights with another metric were "another update"](same-weights-other-metrics.md)
+- [Loading a second module discarded the training of the first](second-module-discards-training.md)
+- [The second of two simultaneous rollbacks discarded a published round](second-rollback-discarded-a-round.md)
+- [A Flax bank with `skip` and a second dict could never submit](second-tree-blocks-submit.md)
+- [Ranks under FSDP2 loaded each other's tensors](sharded-ranks-swap-tensors.md)
+- [A new leader did not await a shared outage](shared-outage-and-a-new-leader.md)
+- [Short outages make slow banks repeat their uploads](short-outages-repeat-uploads.md)
+- [A shorter checkpoint interval deleted most checkpoints](shorter-interval-deletes-checkpoints.md)
+- [A signal handler that called the package panicked](signal-handler-panics.md)
+- [Any bank got a signed refusal of another bank's accepted update](signed-refusal-for-another-bank.md)
+- [Silent bank refused after one second](silent-bank-refused-after-one-second.md)
+- [Simulate passes failures of the product](simulate-passes-failures-of-the-product.md)
+- [`set-sizes` signed the sizes of other banks](sizes-file-read-from-wrong-column.md)
+- [`skip` was ignored for tensors that Transformers renames](skip-ignored-for-renamed-tensors.md)
+- [A `skip` outlived a later load of its module](skip-outlives-a-later-load.md)
+- [A skipped head was published beside a full load](skipped-head-beside-a-full-load.md)
+- [A skipped head was published with the module around the loaded one](skipped-head-of-a-larger-module.md)
+- [A tensor in `skip` was submitted](skipped-tensor-is-submitted.md)
+- [Slow syncs made every coordinator accuse an honest leader of a fast clock](slow-commits-raise-fast-clock.md)
+- [Slow commits restart the body window](slow-commits-restart-the-body-window.md)
+- [A slow process of a bank sent a second commitment](slow-process-commits-twice.md)
+- [Slow uploads held all upload memory, and an honest bank was refused](slow-uploads-hold-all-memory.md)
+- [Small false statements of the live page](small-false-statements-of-the-page.md)
+- [A forged snapshot made `ClusterState::apply` panic at every start](snapshot-makes-apply-panic.md)
+- [After an eviction under 0.2 and the upgrade, no coordinator could join](snapshot-of-a-0-2-eviction-was-refused.md)
+- [A snapshot on a full disk ends the coordinator](snapshot-on-a-full-disk.md)
+- [Stacked layers drew the same dropout masks in every round](stacked-layers-repeat-dropout-masks.md)
+- [Stalled handshakes delayed every bank's connection by 2 s or more](stalled-handshakes-delay-banks.md)
+- [After two of four disks were lost, `status` promised an election](status-after-lost-disks.md)
+- [`status` took the answer of an evicted or lagging coordinator](status-from-a-stale-coordinator.md)
+- [Stuck follower counts as up](stuck-follower-counts-as-up.md)
+- [Stuck node holds upload](stuck-node-holds-upload.md)
+- [`operator evict` printed "done" although another eviction had superseded it](superseded-eviction-reports-done.md)
+- [The members of an eviction that cannot complete gave out no model](suspended-survivors-gave-out-nothing.md)
+- [A suspended bank blamed a healthy coordinator](suspension-ends-loop.md)
+- [A default `Trainer` was refused in every round after a rollback](trainer-repeats-its-update.md)
+- [A checkpoint of Transformers could not be loaded into the class that wrote it](transformers-checkpoint-not-loadable.md)
+- [A nested dict lost its excluded running statistics](tree-loses-excluded-statistics.md)
+- [A nested dict never got the published statistics, or lost its counters in every round](tree-never-loads-statistics.md)
+- [Two groups of honest banks missed their plain mean](two-groups-cancel-their-support.md)
+- [Two honest banks of ten passed for a wrong unit](two-honest-banks-pass-for-a-wrong-unit.md)
+- [Two one-way faults at the leader stopped all rounds](two-majorities-at-the-leader.md)
+- [A hacked coordinator could fill the others' memory and disks with log entries](unbounded-raft-log.md)
+- [An undecided body is never uploaded again](undecided-body-is-never-uploaded-again.md)
+- [Folds that no majority stored filled the other disks](unlogged-folds-fill-the-disk.md)
+- [Unreachable leader keeps leading](unreachable-leader-keeps-leading.md)
+- [Unread uploads took gigabytes outside `upload_memory_mib`](unread-upload-fills-memory.md)
+- [Nodes whose disks failed only reads kept taking bodies](unreadable-disks-stay-in-the-ring.md)
+- [An ingest certificate alone paused the body window](unregistered-node-pauses-body-window.md)
+- [Unusable verifiers](unusable-verifiers.md)
+- [A coordinator that could not use its order record counted as a signer](unwritable-order-record-counts-as-signer.md)
+- [An ingest node that was upgraded before the leader denied every bank](upgraded-ingest-node-denies-banks.md)
+- [Upload stays on a black hole](upload-stays-on-a-black-hole.md)
+- [Without a report, a variance could fall to 1/256 in any round](variance-ratio-stays-in-warm-up.md)
+- [Unclipped variances were up to 47% above the mean](varying-input-taken-for-constant.md)
+- [Verdict quorum above majority](verdict-quorum-above-majority.md)
+- [`verify-export` passed altered exports, and rejected an intact one](verify-export-passed-altered-files.md)
+- [A round that waited for a slow verifier did not name it](wait-names-no-verifier.md)
+- [A bank that only waited for upload memory paused the body window](waiting-bank-pauses-body-window.md)
+- [Past rounds showed waits that had not happened](waits-of-a-paused-or-restarted-coordinator.md)
+- [A replaced coordinator with an empty data directory never exited](wiped-leaver-never-exits.md)
+- [A `class_floor` above the signed one took receipts and never sealed](wrong-class-floor-voids-receipts.md)
+- [One bank in cents ruined the model if banks differed in any feature](wrong-unit-with-unequal-banks.md)
