@@ -38,6 +38,19 @@ def test_own_statistics_are_kept_until_the_model_is_replaced(create_cluster, tmp
     assert [run_round(), run_round()] == [3, 7]
 
 
+def test_an_update_is_not_sent_again_after_a_rollback(create_cluster):
+    cluster = create_cluster({"weights": np.zeros(4)}, duration="1s")
+    bank, weights = cluster.open_bank(1), {"weights": np.full(4, 0.1)}
+    cluster.open_rounds(1)
+    training_round = bank.await_next_round()
+    training_round.submit(weights)
+    training_round.await_end()
+    cluster.operate("rollback", "0")
+    cluster.open_rounds(1)
+    with pytest.raises(proofgate.ProofgateError, match="already sent in round 1"):
+        bank.await_next_round().submit(weights)
+
+
 @pytest.mark.parametrize("receiver", ["module", "flower"])
 def test_excluded_statistics_are_loaded_again_when_they_change(tmp_path, receiver):
     models = [

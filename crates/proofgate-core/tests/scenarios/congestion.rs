@@ -111,6 +111,18 @@ fn half_of_the_banks_or_trickles_do_not_pause_the_window() {
     }
 }
 
+/// The leader sees the same progress as from slow banks, which must not pause the window.
+#[test]
+#[should_panic(expected = "known issue: a congestion refuses half of the banks")]
+fn known_issue_half_of_the_banks_on_a_saturated_link_are_awaited() {
+    let (refusal_count, _) =
+        Scenario::start(30).run_uploads(|_, open_count| 1.2 / open_count as f64);
+    assert_eq!(
+        refusal_count, 0,
+        "known issue: a congestion refuses half of the banks"
+    );
+}
+
 #[test]
 fn banks_that_trickle_do_not_prolong_a_congestion() {
     let scenario = Scenario::start(60);

@@ -371,13 +371,15 @@ fn step_gain_needs_weights_and_the_default_step() {
 #[test]
 fn false_norms_do_not_compound_the_step_gain() {
     // They set the median and the gain, but are fewer than two thirds of `min_participants`.
-    let mut training = create_training("version = 2");
-    (training.has_weights, training.min_participants) = (true, 50);
-    let mut updates = vec![create_update(1.0, &[]); 50];
-    training.run_round(&updates);
-    updates[..13].fill(create_update(1e4, &[]));
-    updates[13..33].fill(create_update(1e3, &[]));
-    let bounds = Vec::from_iter((0..8).map(|_| training.run_round(&updates).l2_bound));
-    // The honest norms are in the bin from 1 to 1.25.
-    assert!((3.75..4.7).contains(&bounds[7]), "{bounds:?}");
+    for (settings, bank_count, gain_count) in [("version = 2", 50, 13), ("", 66, 26)] {
+        let mut training = create_training(settings);
+        (training.has_weights, training.min_participants) = (true, 50);
+        let mut updates = vec![create_update(1.0, &[]); bank_count];
+        training.run_round(&updates);
+        updates[..gain_count].fill(create_update(1e4, &[]));
+        updates[gain_count..33].fill(create_update(1e3, &[]));
+        let bounds = Vec::from_iter((0..8).map(|_| training.run_round(&updates).l2_bound));
+        // The honest norms are in the bin from 1 to 1.25.
+        assert!((3.75..4.7).contains(&bounds[7]), "{settings:?}: {bounds:?}");
+    }
 }

@@ -346,6 +346,8 @@ fn a_bank_that_forges_a_decay_in_each_round_moves_a_variance_little() {
 #[test]
 fn forged_codes_cannot_collapse_a_variance() {
     for (settings, bank_count, forged_count, min_variance) in [
+        ("", 20, 1, 0.99),
+        ("", 100, 10, 0.99),
         ("version = 2", 20, 1, 0.99),
         ("version = 2", 100, 10, 0.99),
         ("statistics_bound = 32", 32, 1, 0.5),
@@ -355,8 +357,10 @@ fn forged_codes_cannot_collapse_a_variance() {
             training.run_round(&[vec![0.0].into()]);
         }
         let mut updates = vec![training.encode(&vec![0.0].into()); bank_count];
+        // The first code of the growth follows the weight and the codes of the shift.
+        let growth_index = if settings.is_empty() { 19 } else { 2 };
         for values in &mut updates[..forged_count] {
-            values[2] = -32767;
+            values[growth_index] = -32767;
         }
         training.publish_round(&updates);
         let variance = read_channels(&training.model)[0][1];

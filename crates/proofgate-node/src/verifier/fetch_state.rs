@@ -94,13 +94,21 @@ mod tests {
             digest: Digest::default(),
         };
         for first_body in [Some("first"), None] {
-            let (_, second) = tokio::join!(
-                state.share_download(id, download_after(5, first_body)),
+            // The retry starts before the second caller has taken the result.
+            let download_twice = async {
+                _ = state
+                    .share_download(id, download_after(5, first_body))
+                    .await;
+                state
+                    .share_download(id, download_after(1, Some("third")))
+                    .await
+            };
+            let (retry, second) = tokio::join!(
+                download_twice,
                 state.share_download(id, download_after(1, Some("second")))
             );
             assert_eq!(second.ok(), first_body.map(Bytes::from));
-            let retry = state.share_download(id, download_after(1, Some("third")));
-            assert_eq!(retry.await.unwrap(), "third");
+            assert_eq!(retry.unwrap(), "third");
         }
         let other_id = SubmissionId {
             bank: BankId(2),

@@ -277,7 +277,7 @@ async fn refusal_is_confirmed_although_a_nat_has_dropped_every_connection() {
     assert!(matches!(result, Ok(Err(Error::Refused(_)))), "{result:?}");
 }
 
-/// The link would take 46 s for the body. A sample omits silences of over 1 s, so delays of a node can shorten it.
+/// The link would take 46 s for the body. A sample omits silences of over 1 s, so the link measures those.
 #[tokio::test]
 async fn refused_upload_makes_training_stop_earlier() {
     let cluster = Cluster::start(create_setup(500_000, 2)).await;
@@ -285,6 +285,7 @@ async fn refused_upload_makes_training_stop_earlier() {
     let mut bank = LinkedBank::prepare(&cluster, 1).await;
     bank.log_header().await;
     bank.link.state.lock().is_very_slow = true;
+    let start_offset = bank.link.state.lock().sent_bytes;
     let release_clock = async {
         let end_offset = bank.link.state.lock().sent_bytes + bank.body_length / 10;
         let has_sent = async || bank.link.state.lock().sent_bytes > end_offset;
@@ -298,8 +299,12 @@ async fn refused_upload_makes_training_stop_earlier() {
     announcement.statement.duration_ms = 600_000;
     bank.round.deadline += Duration::from_secs(600);
     let get_lead_time = || bank.round.deadline - bank.bank.get_training_deadline(&bank.round);
+    let sent_bytes = bank.link.state.lock().sent_bytes - start_offset;
+    let silent_share = bank.link.state.lock().unanswered_bytes as f64 / sent_bytes as f64;
+    let upload_duration = Duration::from_secs(46).mul_f64(1.0 - silent_share.min(0.5));
     // Without the sample, it is the 15 s for an outage and a few seconds more.
-    let leaves_upload_and_outage = async || get_lead_time() > Duration::from_secs(23 + 15);
+    let leaves_upload_and_outage =
+        async || get_lead_time() > upload_duration + Duration::from_secs(15);
     wait_until("the saved sample", leaves_upload_and_outage).await;
 }
 

@@ -19,6 +19,8 @@ use super::{Cluster, wait_until};
 const UPSTREAM_TIME_PER_BYTE: Duration = Duration::from_micros(2);
 /// A handshake and a request fit into this, and no part of a body.
 const MAX_SMALL_WRITE_BYTES: usize = 8_000;
+/// Twice the interval between the statuses of an upload.
+const MAX_ANSWER_INTERVAL: Duration = Duration::from_millis(500);
 
 /// What the link drops. A connection that has lost a packet never resumes, as after a long backoff of TCP.
 #[derive(Default)]
@@ -41,6 +43,8 @@ pub struct LinkState {
     /// The bytes that were sent on that path.
     pub congested_bytes: usize,
     pub sent_bytes: usize,
+    /// Those that were sent while their connection had received nothing for [`MAX_ANSWER_INTERVAL`].
+    pub unanswered_bytes: usize,
     /// Each connection pauses for this time whenever it has sent this many further bytes, as after a lost packet.
     pub periodic_pause: Option<(Duration, usize)>,
     /// Each connection is reset once it has sent this many bytes.
@@ -133,6 +137,7 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
     let is_dropped = |state: &LinkState| {
         index < state.first_live_index || state.blocked_addresses.contains(address)
     };
+    let answered_at = Mutex::new(Instant::now());
     let passes_upstream = |byte_count| {
         let mut state = state.lock();
         let is_too_large = byte_count > MAX_SMALL_WRITE_BYTES
@@ -141,9 +146,12 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
         let is_congested = state.congested_address.as_deref() == Some(address);
         state.congested_bytes += byte_count * usize::from(is_congested);
         state.sent_bytes += byte_count * usize::from(passes);
+        let is_unanswered = answered_at.lock().elapsed() > MAX_ANSWER_INTERVAL;
+        state.unanswered_bytes += byte_count * usize::from(passes && is_unanswered);
         passes
     };
     let passes_downstream = |_| {
+        *answered_at.lock() = Instant::now();
         let state = state.lock();
         !is_dropped(&state) && (!state.is_down() || state.is_upstream_only)
     };

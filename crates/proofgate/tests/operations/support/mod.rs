@@ -3,6 +3,7 @@
 pub mod browser;
 pub mod cluster;
 pub mod command;
+mod idle_time;
 pub mod load;
 pub mod raw_connection;
 
