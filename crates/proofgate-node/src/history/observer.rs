@@ -78,7 +78,11 @@ impl History {
         let find_closed = |state: &ClusterState| {
             let round = state.round.as_ref();
             let closed = round.filter(|round| matches!(round.phase, Phase::Closed | Phase::Sealed));
-            closed.map(Round::get_number)
+            // A replay can stop in a round that has ended, until a leader commits the rest again.
+            let lacks_summary = |&number: &u64| {
+                (self.store.lock().get(number)).is_none_or(|it| it.ledger.is_none())
+            };
+            closed.map(Round::get_number).filter(lacks_summary)
         };
         loop {
             let (number, mut counter) =

@@ -1,8 +1,12 @@
 //! What operators are told of a bank's outcome, after evictions and lost disks.
 
-use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, fs, future::ready, sync::Arc, time::Duration};
 
-use proofgate_core::{BankId, CoordinatorId, Principal, history::BankGroup, state::Operation};
+use proofgate_core::{
+    BankId, CoordinatorId, Principal,
+    history::BankGroup,
+    state::{Operation, Phase},
+};
 use proofgate_proto::{
     operator::{GetRoundDetail, ListBankOutcomes, ListRevokedCoordinators},
     status::ClusterStatus,
@@ -12,7 +16,7 @@ use proofgate_transport::Router;
 use crate::{
     evicted_servers::start_server,
     eviction::{evict, expect_eviction_abort, replace_evicted, wait_for_voters},
-    support::{ANY_NODE, CHEATER, Cluster, Setup, assert_stalls, wait_until},
+    support::{ANY_NODE, CHEATER, Cluster, Setup, assert_stalls, wait_for, wait_until},
 };
 
 /// Waits until `coordinator` has the `expected` outcome of each bank in `round`, and counts the refusals among them.
@@ -276,4 +280,49 @@ async fn refusal_of_a_revoked_bank_is_counted() {
     })
     .await;
     wait_for_outcomes(&cluster, coordinator, 1, &[(8, "revoked_bank")]).await;
+}
+
+/// The follower's history is ahead of its stored commit index, as on every coordinator after an upgrade from 0.3.
+#[tokio::test]
+async fn replay_adds_no_wait_to_a_round_that_has_ended() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let round = cluster.open_round().await;
+    round.submit_all().await;
+    round.send_header(&round.prove_update(8, 0)).await;
+    round.close().await;
+    let coordinators = cluster.list_leader_first().await;
+    let (peer, follower) = (coordinators[0], coordinators[1]);
+    // Each entry stores the commit index of an earlier one.
+    for _ in 0..2 {
+        cluster.operate(Operation::Pause).await;
+        cluster.wait_until_caught_up(follower).await;
+    }
+    // No coordinator then has a time to close, so each reports its own waits.
+    cluster.kill_nodes(&coordinators);
+    cluster.start_nodes(&[peer, coordinators[2]]);
+    round.finish().await;
+    let get_record_path = |node| cluster.get_data_path(node).join("history/1");
+    let record = wait_for("the saved summary", async || {
+        let record = fs::read(get_record_path(peer)).ok();
+        record.filter(|bytes| String::from_utf8_lossy(bytes).contains("included"))
+    })
+    .await;
+    cluster.kill_nodes(&coordinators);
+    for node in [peer, follower] {
+        fs::write(get_record_path(node), &record).unwrap();
+    }
+    let read_delays = async |phase| {
+        let status = cluster.nodes.get_status(follower).await.ok()?;
+        let round = status.rounds.into_iter().next()?;
+        // Until the log has the end of the round, only its summary has that refusal.
+        let is_loaded = round.refusals.contains_key("body_missing");
+        (round.phase == phase && is_loaded).then(|| format!("{:?}", round.delays))
+    };
+    cluster.start_nodes(&[follower]);
+    let expected = wait_for("the replay", async || read_delays(Phase::Closed).await).await;
+    cluster.start_nodes(&[peer]);
+    wait_for("the end", async || read_delays(Phase::Published).await).await;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    let delays = wait_for("the end", async || read_delays(Phase::Published).await).await;
+    assert_eq!(delays, expected);
 }
