@@ -453,3 +453,26 @@ async fn an_export_from_survivors_has_an_order_that_no_log_has_kept() {
         expected.exclusions.revoked_keys
     );
 }
+
+/// Without its manifest, an export has the form that release 0.3 wrote, which must still verify.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: an export passes without its signature")]
+async fn known_issue_export_without_its_signature_and_its_bundles_is_rejected() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    cluster.run_round(&cluster.open_banks()).await;
+    let shell = &cluster.operator_shell;
+    shell.run_script(&format!("{EXPORT}; rm export/audits/1.audit"));
+    let index_path = "export/certificates.json";
+    let mut index: serde_json::Value = serde_json::from_str(&shell.read_text(index_path)).unwrap();
+    index["audit_rounds"] = serde_json::json!([]);
+    shell.write_file(index_path, index.to_string());
+    shell.expect_error(VERIFY, "has signed it");
+    index.as_object_mut().unwrap().remove("manifest");
+    index["format_version"] = 1.into();
+    shell.write_file(index_path, index.to_string());
+    let report = shell.run_script(&format!("{VERIFY} || echo rejected"));
+    assert!(
+        report.contains("rejected"),
+        "known issue: an export passes without its signature"
+    );
+}
