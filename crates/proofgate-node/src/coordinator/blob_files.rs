@@ -28,7 +28,8 @@ use crate::{
 };
 
 const DIRECTORY_NAME: &str = "blobs";
-/// A corrupt file is kept under this extension for as long as its blob would be.
+/// A corrupt file is kept under this extension for as long as its blob would be. Only the read may have been
+/// wrong, so it is checked again while the blob is missing.
 const CORRUPT_EXTENSION: &str = "corrupt";
 /// The threads that hash a file for its readers, and those that read chunks for them.
 const MAX_HASHERS: usize = 2;
@@ -59,7 +60,7 @@ impl BlobFiles {
             .and_then(|()| list_file_names(&directory))
             .with_context(|| format!("cannot open {}", directory.display()))?;
         let parse_hash = |name: &String| name.split('.').next()?.parse().ok();
-        Ok(Arc::new(Self {
+        let files = Self {
             directory,
             garbage: Mutex::default(),
             unverified: Mutex::new(file_names.iter().filter_map(parse_hash).collect()),
@@ -67,7 +68,15 @@ impl BlobFiles {
             hashers: Semaphore::new(MAX_HASHERS).into(),
             readers: Semaphore::new(MAX_READERS).into(),
             report_corruption: Box::new(report_corruption),
-        }))
+        };
+        // A coordinator without a majority runs no maintenance, and an export asks only for the blobs that it lists.
+        if file_names.iter().any(|it| it.ends_with(CORRUPT_EXTENSION)) {
+            let hashes = files.unverified.lock().clone();
+            hashes
+                .into_iter()
+                .for_each(|it| _ = files.recover_files(it));
+        }
+        Ok(Arc::new(files))
     }
 
     /// Returns the path of the whole blob, and that of its trained part if it is a model in two files.
@@ -128,10 +137,8 @@ impl BlobFiles {
 
     /// Returns whether the files of `blob` exist. Unverified ones must be intact too.
     pub async fn verify_file_once(self: Arc<Self>, blob: BlobRef) -> bool {
-        match self.is_unverified(blob.hash) {
-            true => self.verify_file(blob).await,
-            false => self.has_blob(blob.hash),
-        }
+        let is_verified = !self.unverified.lock().contains(&blob.hash);
+        (is_verified && self.has_blob(blob.hash)) || self.verify_file(blob).await
     }
 
     /// Returns the stream that `request` asks for, if its blob is intact. It holds one chunk in memory at a
@@ -203,6 +210,7 @@ impl BlobFiles {
         blob: BlobRef,
         read: impl FnOnce(&mut dyn Read, u64) -> io::Result<(BlobRef, T)>,
     ) -> Option<T> {
+        _ = self.recover_files(blob.hash);
         let [path, trained_path] = self.get_paths(blob.hash);
         let whole_file = File::open(&path).ok();
         let is_whole = whole_file.is_some();
@@ -232,6 +240,33 @@ impl BlobFiles {
     fn set_aside_file(&self, path: &Path) {
         (self.report_corruption)(format!("{} does not match its hash", path.display()));
         _ = fs::rename(path, path.with_extension(CORRUPT_EXTENSION));
+    }
+
+    /// Undoes [`Self::set_aside_file`] if the blob is missing, and its files now match `hash`.
+    fn recover_files(&self, hash: Digest) -> io::Result<()> {
+        if self.has_blob(hash) {
+            return Ok(());
+        }
+        let has_hash = |reader: &mut dyn Read, length| {
+            ChunkIndex::compute(reader, length).map(|index| index.get_reference().hash == hash)
+        };
+        let [path, trained_path] = self.get_paths(hash);
+        let corrupt_path = path.with_extension(CORRUPT_EXTENSION);
+        if let Ok(file) = File::open(&corrupt_path)
+            && has_hash(&mut &file, file.metadata()?.len())?
+        {
+            return fs::rename(corrupt_path, path);
+        }
+        let trained_source = locate_file(&trained_path);
+        let mut file = TrainedFile::open(&trained_source)?;
+        let frozen_source = locate_file(&file.frozen_path);
+        let frozen_path = std::mem::replace(&mut file.frozen_path, frozen_source.clone());
+        let (mut reader, length) = file.open_model()?;
+        if has_hash(&mut reader, length)? {
+            fs::rename(trained_source, trained_path)?;
+            fs::rename(frozen_source, frozen_path)?;
+        }
+        Ok(())
     }
 
     pub async fn remove_file(self: Arc<Self>, blob: BlobRef) {
@@ -264,13 +299,16 @@ impl BlobFiles {
             };
             // An unreferenced model keeps its frozen file too, since its log entry may be on its way.
             if extension == TRAINED_EXTENSION {
-                match TrainedFile::open(&path) {
-                    Ok(file) => frozen_paths.push(file.frozen_path),
+                match TrainedFile::open(&path).map(|file| locate_file(&file.frozen_path)) {
+                    Ok(frozen_path) if frozen_path.exists() => frozen_paths.push(frozen_path),
                     Err(error) if error.kind() == ErrorKind::NotFound => continue,
-                    Err(error) if is_corruption(&error) => {}
-                    Err(_) => has_unreadable_model = true,
+                    _ => has_unreadable_model = true,
                 }
             }
+            // It may be an intact trained file.
+            has_unreadable_model |= extension == CORRUPT_EXTENSION
+                && referenced.contains(&hash)
+                && !self.has_blob(hash);
             if ["", TRAINED_EXTENSION, FROZEN_EXTENSION, CORRUPT_EXTENSION].contains(&extension)
                 && !referenced.contains(&hash)
             {
@@ -288,6 +326,14 @@ impl BlobFiles {
         *garbage = candidates;
         let results = Vec::from_iter(expired.into_iter().map(fs::remove_file));
         results.into_iter().collect()
+    }
+}
+
+/// Returns `path` if it exists, and otherwise the path that its file has when it is set aside.
+fn locate_file(path: &Path) -> PathBuf {
+    match path.try_exists() {
+        Ok(false) => path.with_extension(CORRUPT_EXTENSION),
+        _ => path.to_owned(),
     }
 }
 
@@ -385,6 +431,79 @@ mod tests {
         assert_eq!(fixture.list_paths(".corrupt").len(), 2);
         (0..2).for_each(|_| fixture.collect_garbage(&blobs[2..]));
         assert_eq!(fixture.list_paths(".corrupt").len(), 1);
+    }
+
+    /// Stores `bytes`, and reads them once while a bit is flipped in the file whose name ends with `suffix`.
+    async fn set_aside_intact_file(fixture: &Fixture, bytes: &Bytes, suffix: &str) -> BlobRef {
+        let blob = fixture.write_model(bytes);
+        let path = fixture.list_paths(suffix).remove(0);
+        let intact = fs::read(&path).unwrap();
+        let mut flipped = intact.clone();
+        *flipped.last_mut().unwrap() ^= 1;
+        fs::write(&path, flipped).unwrap();
+        assert!(fixture.read_model(blob).await.is_none());
+        (0..3).for_each(|_| fixture.collect_garbage(&[blob]));
+        let corrupt_path = path.with_extension(CORRUPT_EXTENSION);
+        assert!(corrupt_path.exists(), "{suffix}");
+        fs::write(corrupt_path, intact).unwrap();
+        blob
+    }
+
+    fn list_file_kinds() -> [(Bytes, &'static str); 3] {
+        [
+            (Bytes::from_static(b"whole"), ""),
+            (create_model(1.0, 0), TRAINED_EXTENSION),
+            (create_model(1.0, 0), FROZEN_EXTENSION),
+        ]
+    }
+
+    #[tokio::test]
+    async fn read_recovers_an_intact_file_that_was_set_aside() {
+        for (bytes, suffix) in list_file_kinds() {
+            let fixture = Fixture::create();
+            let blob = set_aside_intact_file(&fixture, &bytes, suffix).await;
+            assert!(fixture.read_model(blob).await == Some(bytes), "{suffix}");
+            assert_eq!(fixture.alarms.lock().len(), 1);
+        }
+    }
+
+    #[tokio::test]
+    async fn maintenance_recovers_an_intact_file_that_was_set_aside() {
+        for (bytes, suffix) in list_file_kinds() {
+            let fixture = Fixture::create();
+            let blob = set_aside_intact_file(&fixture, &bytes, suffix).await;
+            assert!(
+                fixture.files.clone().verify_file_once(blob).await,
+                "{suffix}"
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn start_recovers_an_intact_file_that_was_set_aside() {
+        for (bytes, suffix) in list_file_kinds() {
+            let fixture = Fixture::create();
+            let blob = set_aside_intact_file(&fixture, &bytes, suffix).await;
+            let reopened = BlobFiles::open(fixture.files.directory.parent().unwrap(), drop);
+            assert!(reopened.unwrap().has_blob(blob.hash), "{suffix}");
+        }
+    }
+
+    #[tokio::test]
+    async fn manifest_that_is_read_with_a_wrong_bit_keeps_its_frozen_file() {
+        // The version, and the frozen hash.
+        for offset in [0, 1] {
+            let (fixture, model) = (Fixture::create(), create_model(1.0, 0));
+            let blob = fixture.write_model(&model);
+            let [_, path] = fixture.files.get_paths(blob.hash);
+            let mut bytes = fs::read(&path).unwrap();
+            for _ in 0..2 {
+                bytes[offset] ^= 1;
+                fs::write(&path, &bytes).unwrap();
+                (0..3).for_each(|_| fixture.collect_garbage(&[blob]));
+            }
+            assert!(fixture.read_model(blob).await == Some(model), "{offset}");
+        }
     }
 
     #[tokio::test]
