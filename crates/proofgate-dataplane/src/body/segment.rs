@@ -42,6 +42,8 @@ pub(super) struct Segment {
     file: File,
     /// The slot of each durable record.
     slots: RwLock<BTreeMap<SubmissionId, u64>>,
+    /// The records that have left `slots` after a failed check. Only the read may have been wrong.
+    discarded_slots: Mutex<BTreeMap<SubmissionId, u64>>,
     next_slot: AtomicU64,
     /// Linux reports a failed writeback to one sync per descriptor, whichever record it concerns. So syncs
     /// are serialized, and a record is durable only if none has failed since before its first write.
@@ -92,6 +94,7 @@ impl Segment {
             pool,
             file,
             slots: RwLock::default(),
+            discarded_slots: Mutex::default(),
             next_slot: slot_count.into(),
             sync_lock: Mutex::default(),
             failed_sync_count: AtomicU64::default(),
@@ -117,15 +120,26 @@ impl Segment {
     /// Stops serving a corrupt record. Returns whether it was indexed. After [`Self::erase_payloads`], every record
     /// fails its checksums although its proof is intact, so none is discarded.
     pub fn discard(&self, id: SubmissionId) -> bool {
-        !self.has_erasure_started.load(SeqCst) && self.slots.write().remove(&id).is_some()
+        !self.has_erasure_started.load(SeqCst) && self.remove_from_index(id)
+    }
+
+    fn remove_from_index(&self, id: SubmissionId) -> bool {
+        let entry = self.slots.write().remove_entry(&id);
+        self.discarded_slots.lock().extend(entry);
+        entry.is_some()
+    }
+
+    pub fn find_discarded_slot(&self, id: SubmissionId) -> Option<u64> {
+        self.discarded_slots.lock().get(&id).copied()
     }
 
     /// Stops serving the records for whose slots `is_intact` is false, and returns their number.
     pub fn retain_records(&self, is_intact: impl Fn(u64) -> bool) -> usize {
-        let slots = self.list_slots().into_iter().map(|(_, slot)| slot);
-        let corrupt_slots = Vec::from_iter(slots.filter(|&slot| !is_intact(slot)));
-        (self.slots.write()).retain(|_, slot| !corrupt_slots.contains(slot));
-        corrupt_slots.len()
+        let mut corrupt = self.list_slots();
+        corrupt.retain(|&(_, slot)| !is_intact(slot));
+        (self.slots.write()).retain(|&id, &mut slot| !corrupt.contains(&(id, slot)));
+        self.discarded_slots.lock().extend(corrupt.iter().copied());
+        corrupt.len()
     }
 
     pub fn allocate_slot(&self) -> u64 {

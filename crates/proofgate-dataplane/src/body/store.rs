@@ -154,6 +154,19 @@ impl BodyStore {
         read.transpose()
     }
 
+    /// Reads a discarded record of `header` again, and returns its proof if that is intact after all.
+    pub async fn recover_proof(&self, header: Header, parameters: Parameters) -> Option<Bytes> {
+        let (segments, id) = (self.segments.lock().clone(), header.compute_id());
+        let read = move || {
+            segments.iter().find_map(|(name, segment)| {
+                let slot = segment.find_discarded_slot(id)?;
+                let proof = segment.read_payload(slot, 0..name.proof_length).ok();
+                proof.filter(|proof| header.open_proof(&parameters, proof).is_ok())
+            })
+        };
+        run_blocking(read).await
+    }
+
     /// Returns whether the proof of a submission is stored, by itself or in its body.
     pub fn has_proof(&self, round: u64, id: SubmissionId) -> bool {
         let segments = self.segments.lock();

@@ -224,6 +224,7 @@ impl ProofCopier {
     }
 
     /// Asks `sources` in turn. One that fails otherwise than by lacking the proof is not asked again in this pass.
+    /// The last source is a record that this coordinator has discarded.
     async fn read_proof(
         &self,
         header: &Header,
@@ -252,6 +253,6 @@ impl ProofCopier {
                 _ => {}
             }
         }
-        None
+        self.store.recover_proof(header.clone(), *parameters).await
     }
 }

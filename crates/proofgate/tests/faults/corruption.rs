@@ -11,6 +11,7 @@ use futures::future::join_all;
 use proofgate_core::{BlobRef, Principal, Role};
 use proofgate_dataplane::blob::download_blob;
 use proofgate_node::rpc::Propose;
+use proofgate_proto::bank::ReadProof;
 use proofgate_transport::Code;
 
 use crate::{
@@ -215,6 +216,51 @@ async fn corrupt_retained_proof_is_replaced_after_a_restart() {
     cluster.start_nodes(&[node]);
     wait_until("the repair of the proof", is_retained).await;
     cluster.wait_for_alarm("corrupt_body", Some(node)).await;
+}
+
+/// The change of the files and its reversal stand for reads that return wrong bits for a while.
+#[tokio::test]
+async fn retained_proof_that_every_coordinator_has_misread_is_served_again() {
+    let mut setup = Setup::new(3, 0);
+    setup.settings.retain_proofs = true;
+    let cluster = Cluster::start(setup).await;
+    let round = cluster.open_round().await;
+    let (honest, coordinators) = (round.submit_all().await, cluster.list_coordinators());
+    cluster.kill_nodes(&coordinators);
+    let (proof, mut files) = (&honest[0].parts.proof, Vec::new());
+    for &node in &coordinators {
+        let entries = fs::read_dir(cluster.get_data_path(node).join("bodies")).unwrap();
+        let paths = entries.map(|entry| (node, entry.unwrap().path()));
+        files.extend(paths.filter(|(_, path)| corrupt_occurrences(path, proof) > 0));
+    }
+    cluster.start_nodes(&coordinators);
+    for &(node, _) in &files {
+        cluster.wait_for_alarm("corrupt_body", Some(node)).await;
+    }
+    let mut corrupt_proof = proof.to_vec();
+    corrupt_proof[proof.len() / 2] ^= u8::MAX;
+    let counts = files
+        .iter()
+        .map(|(_, path)| corrupt_occurrences(path, &corrupt_proof));
+    assert!(counts.sum::<usize>() >= 2);
+    let request = ReadProof {
+        round: round.number,
+        submission: honest[0].submission.header.statement.compute_id(),
+    };
+    for node in coordinators {
+        let (client, endpoint) = (
+            cluster.get_session(1).get_client(),
+            cluster.get_endpoint(node),
+        );
+        let is_served = async || {
+            let stored = client
+                .call(&endpoint, request.clone(), Duration::from_secs(10))
+                .await;
+            stored.is_ok_and(|bytes| bytes.ends_with(proof))
+        };
+        wait_until("the recovery of the proof", is_served).await;
+    }
+    round.finish().await;
 }
 
 /// A link to itself stands for a file whose reads fail with `EIO`.
