@@ -15,3 +15,5 @@ of a coordinator that the leader could not call. One round refused 6 on-time ban
 **Test.** `power_losses`, `hung_and_full_disks_*`, `leader_is_unreachable_*`, `finds_an_update_that_is_packed_like_a_masked_one`.
 
 **Cost.** A seed has more faults than before. The scanner keeps up to 27 windows per update instead of 11.
+
+`power_losses.rs` was at first missing from the list of modules, so its tests were never compiled. A model noticed that when a new test in it did not run. Both passed unchanged.

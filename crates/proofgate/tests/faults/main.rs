@@ -45,6 +45,7 @@ mod impaired_nodes;
 mod leader_changes;
 mod lost_bodies;
 mod lost_disks;
+mod power_losses;
 mod receipts;
 mod recorded_outcomes;
 mod restored_machines;
