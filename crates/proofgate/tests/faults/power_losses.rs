@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::support::{ANY_NODE, Cluster, Setup, run_with_timeout};
+use crate::support::{ANY_NODE, Cluster, Setup, run_with_timeout, wait_until};
 
 async fn start_cluster(ingest_node_count: u32) -> Cluster {
     let enable_power_loss = |cluster: &Cluster| {
@@ -73,4 +73,42 @@ async fn verified_bodies_survive_a_power_loss_before_their_fold() {
     round.expect_receipts(&honest).await;
     round.expect_publication().await;
     assert_disks_intact(&cluster).await;
+}
+
+/// A coordinator cannot tell these folds from one whose log entry it has yet to replay.
+#[tokio::test]
+async fn folds_from_before_a_power_loss_are_kept_until_the_log_supersedes_them() {
+    let cluster = start_cluster(3).await;
+    let round = cluster.open_round().await;
+    let (honest, mut others) = (round.prove_honest(), cluster.list_leader_first().await);
+    let holder = others.pop().unwrap();
+    (others.iter()).for_each(|node| cluster.arm_failpoint(node, "blob_write", "fail"));
+    let has_fold = |participant_count: usize| {
+        let prefix = format!(".fold-1-{participant_count}-");
+        let mut entries = fs::read_dir(cluster.get_data_path(holder).join("blobs")).unwrap();
+        entries.any(|entry| {
+            entry
+                .unwrap()
+                .file_name()
+                .to_string_lossy()
+                .starts_with(&prefix)
+        })
+    };
+    for (index, submissions) in honest[..4].chunks(1).enumerate() {
+        if index == 3 {
+            cluster.nodes.cut_power(&[holder]).unwrap();
+            cluster.start_nodes(&[holder]);
+        }
+        round.store_bodies(submissions).await;
+        wait_until("a further fold", async || has_fold(index + 1)).await;
+        if index == 2 {
+            cluster.arm_failpoint(holder, "fold_stored", "fail");
+            cluster.wait_for_failpoint(holder, "fold_stored").await;
+        }
+    }
+    assert_eq!([1, 2, 3].map(has_fold), [true; 3]);
+    (others.iter()).for_each(|node| cluster.disarm_failpoint(node, "blob_write"));
+    round.expect_receipts(&honest).await;
+    wait_until("the deletion of the folds", async || !(1..=4).any(has_fold)).await;
+    round.finish().await;
 }
