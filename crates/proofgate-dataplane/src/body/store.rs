@@ -41,6 +41,8 @@ pub struct BodyStore {
     unverified_rounds: Mutex<BTreeSet<u64>>,
     /// Held while proofs are copied from their bodies or checked, so that the check misses none.
     copy_lock: Mutex<()>,
+    /// The bodies whose proofs could not be read for their copy, each with the `certified_count` at that time.
+    unreadable_bodies: Mutex<BTreeMap<(SegmentName, SubmissionId), u64>>,
     /// The segments that have left `segments`, and whose files are not deleted yet.
     undeleted: Mutex<BTreeSet<SegmentName>>,
     current: tokio::sync::Mutex<Option<Arc<RoundBodies>>>,
@@ -78,6 +80,7 @@ impl BodyStore {
             segments: Mutex::default(),
             unverified_rounds: Mutex::default(),
             copy_lock: Mutex::default(),
+            unreadable_bodies: Mutex::default(),
             undeleted: Mutex::default(),
             current: Default::default(),
             certified_count: AtomicU64::default(),
@@ -171,7 +174,13 @@ impl BodyStore {
     pub fn has_proof(&self, round: u64, id: SubmissionId) -> bool {
         let segments = self.segments.lock();
         (segments.iter())
-            .any(|(name, segment)| name.round == round && segment.find_slot(id).is_some())
+            .filter(|(name, segment)| name.round == round && segment.find_slot(id).is_some())
+            .any(|(&name, _)| !self.unreadable_bodies.lock().contains_key(&(name, id)))
+    }
+
+    /// Returns whether the bodies of `round` are still stored.
+    pub fn has_bodies(&self, round: u64) -> bool {
+        (self.segments.lock().keys()).any(|name| name.round == round && name.has_masked_updates())
     }
 
     /// Checks the proofs of `round` against their headers, once, if an earlier process has stored any.
@@ -270,11 +279,11 @@ impl BodyStore {
         if retains_proofs {
             // The disk is fullest now, and the copy needs space. Not every file system can free a range.
             _ = segment.erase_payloads(name.proof_length);
-            if self.is_disk_failing() {
+            if self.is_disk_failing() || !self.copy_proofs(name, &segment)? {
                 return Ok(());
             }
-            self.copy_proofs(name, &segment)?;
         }
+        (self.unreadable_bodies.lock()).retain(|(other, _), _| *other != name);
         let turn = self.proof_lock.lock();
         self.segments.lock().remove(&name);
         drop(turn);
@@ -329,19 +338,46 @@ impl BodyStore {
         self.resources.budget.is_exhausted()
     }
 
-    fn copy_proofs(&self, name: SegmentName, bodies: &Segment) -> io::Result<()> {
+    /// Returns whether every proof of `bodies` has its copy.
+    fn copy_proofs(&self, name: SegmentName, bodies: &Segment) -> io::Result<bool> {
         let _turn = self.copy_lock.lock();
-        let slots = bodies.list_slots();
+        let copies_name = SegmentName {
+            payload_length: name.proof_length,
+            ..name
+        };
+        let (mut slots, mut is_complete) = (bodies.list_slots(), true);
+        if let Some(copies) = self.segments.lock().get(&copies_name) {
+            slots.retain(|&(id, _)| copies.find_slot(id).is_none());
+        }
+        let certified_count = self.certified_count.load(SeqCst);
+        let read_proof = |slot| -> io::Result<_> {
+            let proof = bodies.read_payload(slot, 0..name.proof_length)?;
+            Ok(bodies.read_header(slot)?.zip(Some(proof)))
+        };
         for batch in slots.chunks(MAX_PROOF_BATCH_BYTES.div_ceil(name.proof_length)) {
-            let mut proofs = Vec::new();
-            for &(_, slot) in batch {
-                if let Some(header) = bodies.read_header(slot)? {
-                    proofs.push((header, bodies.read_payload(slot, 0..name.proof_length)?));
+            let (mut proofs, mut last_error) = (Vec::new(), None);
+            for &(id, slot) in batch {
+                // The read of a bad sector can take seconds, so it is repeated only once per round.
+                if self.unreadable_bodies.lock().get(&(name, id)) == Some(&certified_count) {
+                    is_complete = false;
+                    continue;
                 }
+                match read_proof(slot) {
+                    Ok(proof) => proofs.extend(proof),
+                    Err(error) => {
+                        (self.unreadable_bodies.lock()).insert((name, id), certified_count);
+                        (is_complete, last_error) = (false, Some(error));
+                    }
+                }
+            }
+            // New bodies go to another file, so the disk does not count as failing.
+            if let Some(error) = last_error {
+                let message = format!("cannot read {}: {error}", bodies.path.display());
+                self.resources.observer.raise_alarm("disk_error", message);
             }
             self.append_proofs(proofs)?;
         }
-        Ok(())
+        Ok(is_complete)
     }
 
     /// Adds those of `proofs` that the segment of their round lacks.

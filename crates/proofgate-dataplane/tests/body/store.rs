@@ -328,3 +328,34 @@ async fn read_error_at_the_start_loses_no_proof_of_the_open_round() {
     assert!(!path.exists());
     assert!(store.has_proof(1, get_id(&submission)));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreadable_body_of_an_ended_round_awaits_a_copy_and_fails_no_disk() {
+    for has_peer_copy in [true, false] {
+        let fixture = Fixture::new(1);
+        let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+        let submission = fixture.create_submission();
+        fixture.upload(&submission, &[&node]).await.unwrap();
+        let (path, id) = (get_segment_path(&node), get_id(&submission));
+        let proof = (submission.body).slice(..Body::get_proof_end(&fixture.context.parameters));
+        let bytes = fs::read(&path).unwrap();
+
+        // Reads fail while the file is empty.
+        fs::write(&path, []).unwrap();
+        for _ in 0..2 {
+            node.store.delete_ended(1, &[1]).await;
+        }
+        assert_eq!(*node.faults.alarms.lock(), ["disk_error"]);
+        assert!(!node.store.is_disk_failing());
+        assert!(path.exists() && !node.store.has_proof(1, id));
+        if has_peer_copy {
+            let copy = (submission.header.statement.clone(), proof.clone());
+            node.store.store_proofs(vec![copy]).await.unwrap();
+        } else {
+            fs::write(&path, bytes).unwrap();
+        }
+        node.store.delete_ended(2, &[1]).await;
+        assert!(!path.exists() && node.store.has_proof(1, id));
+        assert!(node.store.read_proof(1, id).unwrap() == Some(proof));
+    }
+}

@@ -126,8 +126,10 @@ impl ProofCopier {
                 continue;
             }
             let has_ended = self.applied.read().get_certificate(round).is_some();
+            // A proof within a body may yet turn out to be unreadable.
+            let has_bodies = self.store.has_bodies(round);
             match self.copy_round(announcement, &failed_sources).await? {
-                true if has_ended => _ = complete.insert(round),
+                true if has_ended && !has_bodies => _ = complete.insert(round),
                 // The search for lost proofs takes a tenth of the time at most.
                 false if has_ended => {
                     let pause = RETRY_INTERVAL.max(10 * start.elapsed());
