@@ -24,7 +24,7 @@ Changes after that, up to `20f236d`:
 | `faults/cut_links.rs`, `fail_disk_beside_cut_link` | Its set-up also goes on if the leader has changed | The assertions are the same, and the test is new since 0.3. A run in which the leader resigns early no longer tests the resignation |
 | `faults/support/bank_link.rs` | Two more faults, off by default | As strict |
 | `faults/bank_networks.rs`, `small_body_passes_two_unreachable_coordinators_...` | The clock starts once the header is answered | Justified: the header raced a real deadline, which is not what it tests. The bank gains the header's latency, about 0.5 s. By reading, long polls would still miss the limit by seconds |
-| `faults/bank_networks.rs`, `refused_upload_makes_training_stop_earlier` | A slow link replaces the paced upload. The lead time must cover 23 s of an upload that needs 46 s | **Loosened, and not restored.** It had to cover the whole measured duration, and an estimate of less than half now passes. A delay of a node shortens the sample, since a silence counts for 1 s at most while its bytes count in full |
+| `faults/bank_networks.rs`, `refused_upload_makes_training_stop_earlier` | A slow link replaces the paced upload. The lead time must cover 23 s of an upload that needs 46 s | **Loosened**, until the seventh check. It had to cover the whole measured duration, and an estimate of less than half now passes. A delay of a node shortens the sample, since a silence counts for 1 s at most while its bytes count in full |
 
 The reviewer's own changes have had no independent check: `simulation/signers/eviction/mod.rs` above, two expected failures that became ordinary tests, the exit of revoked nodes in
 `operations/membership.rs`, and `handshake_flood.rs`, which now shares its body with a second test.
@@ -36,7 +36,7 @@ Another model reviewer, which had written none of these changes, read every chan
 | File | Change | Verdict |
 |---|---|---|
 | `operations/support/cluster.rs`, its callers, `python/tests/conftest.py` | Round time stands still until the banks have their receipts | The assertions on results are the same. Real deadlines remain in `simulate.rs`, the rolling restart and the Python examples |
-| `operations/support/load.rs` | The same, while certificates are renewed, the authority is rotated, nodes are added or drained, and coordinators are added or replaced | **Loosened, and not restored**, since one of them [missed a round](flaky-tests.md) of 5 s, probably for lack of CPU time. These five tests show that no bank is refused, but a stall of a minute now passes, and no other test times these operations. With `start_in_real_time`, each passed 3 of 3 runs, at a load average of about 50 |
+| `operations/support/load.rs` | The same, while certificates are renewed, the authority is rotated, nodes are added or drained, and coordinators are added or replaced | **Loosened** until the seventh check, since one of them [missed a round](flaky-tests.md) of 5 s, probably for lack of CPU time. These five tests show that no bank is refused, but a stall of a minute now passes, and no other test times these operations. With `start_in_real_time`, each passed 3 of 3 runs, at a load average of about 50 |
 | The same two fixtures | With failpoints, the fallback verifier has no system call filter | **Loosened, and partly restored.** `fallback_verifier.rs` checks the filter as before, but only with one round of the smallest model. It now also runs a later round with 100,000 parameters. The examples still run with the filter |
 | `operations/sizes.rs`, `history.rs` | Only the first bank awaited the result | **Loosened, and restored** |
 | `operations/replacement.rs` | `submit --wait` only repeated a submission, as in the other operations tests | **Loosened, and restored.** It is the first call again |
@@ -148,3 +148,26 @@ Two new tests had not been seen to fail:
 |---|---|
 | `bulk_call_times_out_only_once_the_link_is_idle` | It needed a transfer within 2 s of real time, and now runs on a paused clock. It fails if the link always or never counts as idle, if earlier bytes count, and if the threshold ignores `timeout` |
 | `fetch_state::tests` | They fail if the latest fetch, a failed one or another round's sets the delay, if that is not doubled, and if no download is shared. They passed with ended downloads left in the map, and now check that |
+
+## A seventh check, from `b1988ac` to `68d5ea9`
+
+A model reviewer that had written none of these changes read the removed lines of the Rust and Python test directories, and the unit test that `a001b68` and `68d5ea9` changed.
+
+| Test | Verdict |
+|---|---|
+| `fetch_state::tests`, `68d5ea9` | Required: a failure is now shared. **Its retry started after both callers had ended, and so never met a finished download.** It now starts earlier, and fails without that check |
+| `a001b68`, and the three restored checks of `a39797a` | Stricter |
+| `bulk_call_times_out_only_once_the_link_is_idle`, `a39797a` | Stricter: it covers two busy periods, and a link just below the threshold |
+| `refused_upload_makes_training_stop_earlier` | **Restored.** The lead time must cover the link's 46 s, less the share of bytes that were sent while the node was silent, and never less than 23 s. In 10 runs that share was 2% or 33 to 38%. It fails with a quarter of the estimate. The lead times were 108 to 151 s, so half of the estimate would still pass |
+| `operations/support/load.rs` | **Restored.** A round fails once its nodes have been idle for 10 s before a receipt, which was its duration with the longest extension. Time in which a thread of a node is runnable or waits for a disk does not count, so a stall in a busy loop is still missed. At a load average of 137, no receipt took over 0.25 s of it. A bank that sleeps fails it |
+| `forged_codes_cannot_collapse_a_variance`, `false_norms_do_not_compound_the_step_gain` | **Loosened, and restored.** Their adaptive bounds ran only under version 2 of the rules. They pass under version 3 with the same limits. The second needs 66 banks there, since 33 of 50 cannot set both the median and the gain |
+| `a_bank_that_forges_a_decay_*` | Runs only under version 2. Its successor in `levels.rs` allows 0.4 instead of 0.1, for one bank in 20 instead of 32 that forges every code |
+| `test_bank.py` | Required: an update of an unsealed round may be sent again. **It was the only test of that refusal in Python**, which `test_replacement.py` now has |
+| `faults/byzantine_raft.rs`, `uploads.rs`, `lost_disks.rs`, `operations/page.rs`, `retention.rs` | Only imports lost lines |
+| `simulation/folds.rs`, `workers.rs`, `world.rs`, `signers/node.rs`, `signers/mod.rs` | As strict: they pass the queue of acceptances and the order record |
+| `simulation/signers/finalization.rs` | Required: no signer seals a sum that the log lacks |
+| The checker's tests, `simulate.rs`, `client/failover.rs`, `operations/releases.rs` | Stricter: fewer excuses, exact counts, one attempt instead of ten, and more cases |
+| `scenarios/batches.rs`, `weights.rs`, `operations.rs`, `replacement.rs`, `operations/bank_answers.rs`, `model/settings.rs` | Required by a fix each, with equally exact expectations |
+| The other files | As strict: new fields, and stopped round time |
+
+This reviewer's own changes only add checks, and have had no independent check.

@@ -9,6 +9,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Banks that reach no coordinator](banks-that-reach-no-coordinator.md)
 - [The running statistics of a PEFT base drifted from the published model](base-statistics-drift-under-an-adapter.md)
 - [The default step withheld the coefficient of a raw feature](compact-step-withholds-a-small-weight.md)
+- [Congested links refuse banks](congested-links-refuse-banks.md)
 - [An eviction counted empty disks as witnesses, and dropped a confirmed order](eviction-counts-empty-disks.md)
 - [After an eviction, a refused submission became `late`](false-late-after-eviction.md)
 - [Keras variables with equal shapes were swapped](keras-variables-are-swapped.md)
@@ -19,7 +20,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [An earlier committee's majority verifies a receipt or an abort](open-earlier-committee-accepts-minority.md)
 - [One site can fork a committee of 3, 5 or 7](open-fork-of-odd-committee.md)
 - [A hacked coordinator can pad the others' state](open-hostile-raft-peer.md)
-- [An intact file stays set aside after a wrong read](open-intact-file-stays-set-aside.md)
 - [A lying leader can close early, leave banks out and stall](open-lying-leader-leaves-banks-out.md)
 - [Published models reveal single records](open-models-reveal-records.md)
 - [A proof does not show that training ran](open-no-proof-of-training.md)
@@ -33,6 +33,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A round may not end if every site's link is too thin](open-thin-links-stall-a-round.md)
 - [Unexplained observations](open-unexplained-observations.md)
 - [With few banks, a node that no bank reaches may raise no alarm](open-unreachable-node-with-few-banks.md)
+- [An export passes without its signature](open-unsigned-export-passes.md)
 - [One key holder decides too much, or too little, about a mask](open-wrong-mask.md)
 - [Faults of an eviction after several lost disks](restart-after-lost-disks.md)
 - [Restored machine votes before its peers answer](restored-machine-votes-before-its-peers-answer.md)
@@ -44,6 +45,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [With half of the coordinators lost, the survivors gave out no model](survivors-gave-out-no-model.md)
 - [Timers run during outages](timers-run-during-outages.md)
 - [An upgrade cannot judge what a liar has logged before it](upgrade-trusts-the-log-of-a-liar.md)
+- [A bank that only waited for upload memory paused the body window](waiting-bank-pauses-body-window.md)
 - [One bank with a wrong mean held the running mean far off](wrong-mean-holds-the-running-mean.md)
 
 ## Fixed
@@ -70,7 +72,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [The compact step separated equal tensors](compact-step-separates-equal-tensors.md)
 - [A concurrent submit hides the receipt](concurrent-submit-hides-receipt.md)
 - [`configure` changed the optimizer or the rules without saying so](configure-changed-the-rules-silently.md)
-- [Congested links refuse banks](congested-links-refuse-banks.md)
 - [Congestion moves uploads endlessly](congestion-moves-uploads-endlessly.md)
 - [Open connections outlived the removal of their authority](connections-outlive-their-authority.md)
 - [A rare feature lost its variance after many batches](constant-input-not-recognized.md)
@@ -121,6 +122,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [After an eviction, running ingest nodes missed revocations](ingest-nodes-miss-revocations.md)
 - [`identity install` copied a private key into a public file](install-exposes-a-private-key.md)
 - [`setup install` silently skipped the format](install-skips-the-format.md)
+- [An intact file stayed set aside after a wrong read](intact-file-stays-set-aside.md)
 - [An interrupted export made the previous one invalid](interrupted-export-damaged-the-previous.md)
 - [`keep_statistics` survived `operator load-model` on three paths](kept-statistics-outlast-a-replacement.md)
 - [A frozen Keras variable became a running statistic](keras-frozen-variable-is-averaged.md)
@@ -132,8 +134,10 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Seven leads on what one client can do to a node](leads-on-guards.md)
 - [One lost model left an export without any model, and raised no alarm](lost-blob-empties-export.md)
 - [A silent member delayed its own replacement by one timeout per lost blob](lost-blobs-delay-a-join.md)
+- [Commands of the manual failed after a restore](manual-fails-after-a-restore.md)
 - [Masked updates outlived their round after a disk fault](masked-updates-outlive-a-disk-fault.md)
 - [One node's mismatch kept an upload from resuming](mismatch-disables-resumption.md)
+- [A retained proof that every node had misread once was deleted](misread-proof-is-deleted.md)
 - [`load_into` accepted a module that lacked frozen layers](missing-frozen-layer-is-ignored.md)
 - [A `skip` that matched nothing was ignored](misspelt-skip-is-ignored.md)
 - [Tensors of a module were left out of the model, or got the wrong role](module-state-is-left-out.md)
@@ -182,15 +186,18 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A running bank kept the statistics of a replaced model](replaced-model-keeps-old-statistics.md)
 - [After an upgrade from 0.1, one replacement made every snapshot invalid](replacement-after-upgrade-changed-its-site.md)
 - [Replacements in quick succession lost the history](replacements-lose-the-history.md)
+- [An upgrade added a wait to a round that had ended](replay-adds-a-wait.md)
 - [A replay from a smaller committee was `malformed`](replay-refused-as-malformed.md)
 - [A replayed tick counts as recent](replayed-tick-counts-as-recent.md)
 - [An honest bank was refused after every operator's abort](resend-refused-after-unsealed-abort.md)
+- [After a restart, a logged fold could count as abandoned](restart-deletes-a-logged-fold.md)
 - [A node that restarted at once made its banks upload from the start](restarted-node-discards-uploads.md)
 - [A restore dropped a model that awaited the end of a round](restore-drops-ordered-model.md)
 - [Banks sent their updates again in a restored cluster](restore-resends-updates.md)
 - [Restored machine after peer restart](restored-machine-after-peer-restart.md)
 - [Retained proofs take the reserve](retained-proofs-take-the-reserve.md)
 - [Planned replacements lost retained proofs](retained-proofs-were-never-copied-again.md)
+- [A returning coordinator filled its own disk](returning-coordinator-fills-its-disk.md)
 - [A revocation could be refused, and a rotation left the old key's submission](revocation-refused-or-incomplete.md)
 - [A revoked bank that had ever submitted never got `revoked_bank`](revoked-bank-gets-no-reason.md)
 - [A revoked bank got the next model through calls that were waiting](revoked-bank-reads-through-waiting-calls.md)
@@ -249,6 +256,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Folds that no majority stored filled the other disks](unlogged-folds-fill-the-disk.md)
 - [Unreachable leader keeps leading](unreachable-leader-keeps-leading.md)
 - [Unread uploads took gigabytes outside `upload_memory_mib`](unread-upload-fills-memory.md)
+- [One unreadable body of an ended round kept its node from taking uploads](unreadable-body-drains-its-node.md)
 - [Nodes whose disks failed only reads kept taking bodies](unreadable-disks-stay-in-the-ring.md)
 - [An ingest certificate alone paused the body window](unregistered-node-pauses-body-window.md)
 - [Unusable verifiers](unusable-verifiers.md)
@@ -260,7 +268,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Verdict quorum above majority](verdict-quorum-above-majority.md)
 - [`verify-export` passed altered exports, and rejected an intact one](verify-export-passed-altered-files.md)
 - [A round that waited for a slow verifier did not name it](wait-names-no-verifier.md)
-- [A bank that only waited for upload memory paused the body window](waiting-bank-pauses-body-window.md)
 - [Past rounds showed waits that had not happened](waits-of-a-paused-or-restarted-coordinator.md)
 - [A replaced coordinator with an empty data directory never exited](wiped-leaver-never-exits.md)
 - [A `class_floor` above the signed one took receipts and never sealed](wrong-class-floor-voids-receipts.md)

@@ -11,7 +11,7 @@ and then for as long as a node stays saturated.
 nodes out of the ring.
 
 **What remains.** Banks that replay the timing of a congestion cannot be told from one, so some number of banks must be believed. It is over half. A congestion of all
-nodes that slows at most half of the banks, or that follows a phase of twice the rate, does not pause the window.
+nodes that slows at most half of the banks, or that follows a phase of twice the rate, does not pause the window (`known_issue_half_of_the_banks_on_a_saturated_link_are_awaited`).
 
 **Test.** `scenarios::congestion`, `bank_paths::upload_leaves_a_path_that_is_too_slow_*`.
 

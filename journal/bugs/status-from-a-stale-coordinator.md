@@ -6,4 +6,4 @@
 - **Fix:** The client first calls the new linearizable read `ListRevokedCoordinators` at every member, and reads only from one that has answered it and that a majority does not list. That coordinator copies its peers' records of the round before it answers. Without a majority, the command still answers, with a warning.
 - **Not taken:** A flag `is_ready` in the answers: an evicted site can set it.
 - **Test:** `recorded_outcomes::evicted_coordinator_answers_no_question_about_a_bank`, and the first assertion of `late_header_stays_in_the_history_when_every_disk_is_lost_in_turn`.
-- **Cost:** `status` takes four more round trips, 2 s more without a majority, and 2 s more for a bank or a round while a coordinator is paused.
+- **Cost:** `status` takes four more round trips, 2 s more without a majority, and 2 s more for a bank or a round while a coordinator is paused. `operator checkpoints` reads each round in turn, and then took a model tester 9 to 11 s for about 10 rounds.
