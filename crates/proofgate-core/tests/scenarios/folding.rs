@@ -265,31 +265,6 @@ fn fold_on_thin_links_completes_within_a_term_that_is_little_longer() {
     assert!(run_folds_on_thin_links(65_000));
 }
 
-/// The scheduler does not know whether any byte arrived before a timeout.
-#[test]
-#[should_panic(expected = "known issue: a hung holder gets the timeout of a thin link")]
-fn known_issue_hung_holder_is_replaced_within_30_s_after_two_timeouts() {
-    let mut scenario = Scenario::start();
-    let round = scenario.cluster.state.round.as_mut().unwrap();
-    let plan = &mut Arc::make_mut(&mut round.announcement).statement.plan;
-    plan.dimension = 2_000_000;
-    let (mut timeouts, mut result) = (Vec::new(), None);
-    for _ in 0..100 {
-        scenario.leader.now += TICK_INTERVAL;
-        if let FoldAction::Start(plan) = scenario.step(result.take()) {
-            scenario.leader.now += plan.range_timeout;
-            timeouts.push(plan.range_timeout);
-            result = Some(Err(FoldError::Holder(describe_plan(&plan).1[0])));
-        }
-    }
-    let limit = Duration::from_secs(30);
-    assert!(timeouts[1] < limit);
-    assert!(
-        timeouts[2] < limit,
-        "known issue: a hung holder gets the timeout of a thin link"
-    );
-}
-
 /// Full links also cause elections, and each leader starts the fold again.
 #[test]
 #[should_panic(expected = "known issue: no fold completes on thin links")]

@@ -10,6 +10,7 @@ mod heartbeat_limit;
 mod link_test;
 mod partial_sum;
 mod proof_queue;
+mod read_monitor;
 mod reads;
 mod replication;
 mod reports;
@@ -36,8 +37,9 @@ pub(crate) use self::{
 };
 use self::{
     bank_polls::BankPolls, batches::Batches, disk_space::DiskSpace, header_entry::WaitingHeaders,
-    heartbeat_limit::limit_entries, proof_queue::ProofQueue, replication::Partners,
-    reports::SignedReports, transfers::Transfers, unreachable::UnreachableNodes,
+    heartbeat_limit::limit_entries, proof_queue::ProofQueue, read_monitor::LongestRead,
+    replication::Partners, reports::SignedReports, transfers::Transfers,
+    unreachable::UnreachableNodes,
 };
 use crate::{
     claim_client::ClaimClient,
@@ -115,6 +117,7 @@ pub(crate) struct Ingest {
     disk_stall: RecentEvent,
     disk_space: Arc<DiskSpace>,
     readers: Arc<Semaphore>,
+    longest_read: Arc<LongestRead>,
 }
 
 impl Ingest {
@@ -144,6 +147,7 @@ impl Ingest {
             disk_stall: RecentEvent::default(),
             disk_space,
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
+            longest_read: Arc::default(),
         });
         tasks.spawn(ingest.clone().delete_ended_rounds());
         tasks.spawn(ingest.clone().test_links());

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use proofgate_proof::{MaskedSum, Multiplier};
 use proofgate_transport::{Router, Status};
 
-use super::Ingest;
+use super::{Ingest, read_monitor::ReadMonitor};
 use crate::{
     failpoint,
     node::{run_blocking, to_retry},
@@ -42,17 +42,21 @@ async fn sum_range(
     let bodies = ingest.open_round(round).await?;
     let parameters = bodies.context.parameters;
     check_blocks(&parameters, &blocks)?;
-    let (sum, missing) = run_blocking(move || {
+    let monitor = ReadMonitor::new(round, ingest.longest_read.clone());
+    let recorder = monitor.clone();
+    let reads = run_blocking(move || {
         let byte_range = parameters.get_packed_range(blocks.clone());
         let (mut sum, mut missing) = (MaskedSum::new_range(&parameters, blocks), submissions);
         missing.retain(|&id| {
+            failpoint::trigger("sum_read");
             let update = bodies.read_masked_update(id, byte_range.clone());
+            recorder.record_read();
             let multiplier = Multiplier::from_weight(weights.get(&id.bank).copied().unwrap_or(1));
             update.is_none_or(|update| sum.add_multiple(&update, multiplier).is_err())
         });
         (sum.encode(), missing)
-    })
-    .await;
+    });
+    let (sum, missing) = monitor.wait_for_reads(reads).await?;
     if missing.is_empty() {
         return Ok(failpoint::flip_bit("wrong_sum", sum).into());
     }

@@ -1,8 +1,9 @@
 //! Ingest nodes and whole sites are lost, before and after their bodies are folded into the durable sum.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use proofgate_core::{AbortReason, BankId, Role, closing::RoundWait, state::Operation};
+use proofgate_node::rpc::SumRange;
 use tokio::sync::Notify;
 
 use crate::support::{ANY_NODE, Cluster, Setup, run_with_timeout, wait_until};
@@ -195,6 +196,38 @@ async fn folds_that_no_majority_stores_do_not_accumulate() {
     assert_eq!(count_folds(".fold-"), 3);
     cluster.disarm_failpoint(coordinators[1], "blob_write");
     cluster.disarm_failpoint(coordinators[2], "blob_write");
+    round.expect_receipts(&honest).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
+/// After two timeouts, the caller's timeout allows for thin links, and can be minutes.
+#[tokio::test]
+async fn holder_reports_its_hung_read_before_the_timeout_of_the_call() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let round = cluster.open_round().await;
+    let (honest, coordinators) = (round.prove_honest(), cluster.list_leader_first().await);
+    let holder = coordinators[1];
+    cluster.arm_failpoint(holder, "sum_read", "hang");
+    round.store_body_at(&honest[0], holder).await;
+    let request = SumRange {
+        round: round.number,
+        submissions: vec![honest[0].submission.header.statement.compute_id()],
+        weights: Default::default(),
+        blocks: 0..1,
+    };
+    let (client, endpoint) = (
+        cluster.open_node_client(coordinators[0]),
+        cluster.get_endpoint(holder),
+    );
+    let call = client.call(&endpoint, request, Duration::from_secs(3_600));
+    let status = run_with_timeout("the holder's error", call)
+        .await
+        .unwrap_err();
+    assert!(
+        status.message().contains("a read of a body has not ended"),
+        "{status:?}"
+    );
     round.expect_receipts(&honest).await;
     round.finish().await;
     cluster.assert_no_exits();

@@ -1,0 +1,91 @@
+//! Detects a hung read of a fold. The fold's own timeout cannot, since it may allow for minutes on thin links.
+
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use proofgate_core::timeouts::NODE_LOST_TIMEOUT;
+use proofgate_transport::Status;
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep},
+};
+
+use crate::node::to_retry;
+
+/// The latest round, and the duration of its longest read.
+#[derive(Default)]
+pub(super) struct LongestRead(Mutex<(u64, Duration)>);
+
+/// The consecutive reads of one request.
+pub(super) struct ReadMonitor {
+    round: u64,
+    longest_read: Arc<LongestRead>,
+    read_started_at: watch::Sender<Instant>,
+}
+
+impl ReadMonitor {
+    pub fn new(round: u64, longest_read: Arc<LongestRead>) -> Arc<Self> {
+        Arc::new(Self {
+            round,
+            longest_read,
+            read_started_at: watch::Sender::new(Instant::now()),
+        })
+    }
+
+    /// Records the end of a read. It counts after the timeout too, so a slow disk passes the next attempt.
+    pub fn record_read(&self) {
+        let duration = self.read_started_at.send_replace(Instant::now()).elapsed();
+        let mut longest_read = self.longest_read.0.lock();
+        *longest_read = (self.round, duration).max(*longest_read);
+    }
+
+    /// Returns the output of `reads`, or an error once one of them has timed out.
+    pub async fn wait_for_reads<T>(&self, reads: impl Future<Output = T>) -> Result<T, Status> {
+        let (mut reads, mut progress) = (pin!(reads), self.read_started_at.subscribe());
+        loop {
+            let timeout = match *self.longest_read.0.lock() {
+                (round, duration) if round == self.round => NODE_LOST_TIMEOUT.max(duration * 2),
+                _ => NODE_LOST_TIMEOUT,
+            };
+            tokio::select! {
+                biased;
+                output = &mut reads => return Ok(output),
+                _ = progress.changed() => {}
+                () = sleep(timeout) => {
+                    return Err(to_retry(format!("a read of a body has not ended within {timeout:?}")));
+                }
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn timeout_applies_to_each_read_and_follows_the_longest_of_its_round() {
+        let longest_read = Arc::<LongestRead>::default();
+        for (round, read_seconds, expected) in [
+            (1, 1, true),
+            (1, 10, false),
+            (1, 1, true),
+            (1, 19, true),
+            (1, 39, false),
+            (2, 4, false),
+        ] {
+            let monitor = ReadMonitor::new(round, longest_read.clone());
+            let mut reads = pin!(async {
+                for _ in 0..10 {
+                    sleep(Duration::from_secs(read_seconds)).await;
+                    monitor.record_read();
+                }
+            });
+            let has_succeeded = monitor.wait_for_reads(&mut reads).await.is_ok();
+            assert_eq!(has_succeeded, expected, "reads of {read_seconds} s");
+            if !has_succeeded {
+                reads.await;
+            }
+        }
+    }
+}
