@@ -360,22 +360,19 @@ impl Session {
 mod tests {
     use super::*;
 
-    /// A bank restarts 1.5 s before the deadline, and its first two coordinators are silent.
+    /// A bank restarts 1 s before the deadline, and its first two coordinators are silent.
     #[tokio::test(start_paused = true)]
     #[should_panic(
-        expected = "known issue: a restarted bank calls its third coordinator after 2.4"
+        expected = "known issue: a restarted bank calls its third coordinator after 1.4"
     )]
     async fn known_issue_first_poll_reaches_the_last_of_three_coordinators_in_time() {
-        let (schedule, start) = (
-            Schedule::for_poll(SHORT_POLL, 0),
-            tokio::time::Instant::now(),
-        );
+        let (schedule, start) = (Schedule::IMMEDIATE, tokio::time::Instant::now());
         for position in 1..3 {
             wait_for_turn(position, 3, schedule, Duration::ZERO).await;
         }
         let delay = start.elapsed();
         assert!(
-            delay < Duration::from_millis(1_500),
+            delay < Duration::from_secs(1),
             "known issue: a restarted bank calls its third coordinator after {delay:?}"
         );
     }

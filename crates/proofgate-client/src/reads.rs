@@ -47,9 +47,12 @@ impl Session {
             loop {
                 // A poll for a round that has ended would return at once.
                 let min_round = min_round.max(self.get_ended_round() + 1);
-                let info = self
-                    .poll_round(min_round, Schedule::for_poll(SHORT_POLL, pending_count))
-                    .await?;
+                // A long poll is hedged only after its wait, and a new session may be close to a deadline.
+                let schedule = match pending_count == 0 && self.0.deadline.lock().is_none() {
+                    true => Schedule::IMMEDIATE,
+                    false => Schedule::for_poll(SHORT_POLL, pending_count),
+                };
+                let info = self.poll_round(min_round, schedule).await?;
                 self.start_first_cross_check();
                 if info
                     .current

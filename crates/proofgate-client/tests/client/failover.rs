@@ -122,20 +122,35 @@ async fn a_small_body_does_not_return_to_a_silent_coordinator() {
     assert!(upload_count <= 1, "{calls:?}");
 }
 
-/// Asserts that `call` ends before an extended hedge would start. Only time in which this runtime ran counts:
-/// a sleep that the machine prolongs counts as one step.
+/// Asserts that `call` ends before an extended hedge would start.
 async fn assert_hedge_is_not_extended(call: impl Future) {
+    assert_hedged_within(2 * SLOW_RESPONSE, call).await;
+}
+
+/// Asserts that `call` ends within `limit`. Only time in which this runtime ran counts:
+/// a sleep that the machine prolongs counts as one step.
+async fn assert_hedged_within(limit: Duration, call: impl Future) {
     const STEP: Duration = Duration::from_millis(10);
     let count_steps = async {
-        for _ in 0..(2 * SLOW_RESPONSE).div_duration_f32(STEP) as u32 {
+        for _ in 0..limit.div_duration_f32(STEP) as u32 {
             tokio::time::sleep(STEP).await;
         }
     };
     tokio::select! {
         biased;
         _ = call => {}
-        () = count_steps => panic!("the hedge was delayed for {:?}", 2 * SLOW_RESPONSE),
+        () = count_steps => panic!("the hedge was delayed for {limit:?}"),
     }
+}
+
+/// A long poll is hedged after 1.2 s.
+#[tokio::test]
+async fn a_restarted_bank_leaves_a_silent_coordinator_without_a_long_poll() {
+    let cluster = Cluster::start(1).await;
+    cluster.set_fault(0, Fault::Paused);
+    let bank = cluster.open_bank(0);
+    let call = async { bank.get_session().await_round(1).await.unwrap() };
+    assert_hedged_within(4 * HEDGE_DELAY, call).await;
 }
 
 #[tokio::test]
