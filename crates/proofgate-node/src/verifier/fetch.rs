@@ -168,3 +168,79 @@ impl Fetcher<'_> {
             .map_err(|refusal| Status::data_loss(refusal.to_string()))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proofgate_core::{Consortium, Digest, Role};
+    use proofgate_proof::Parameters;
+    use proofgate_transport::{Blocklist, Client, Identity, pki};
+
+    use super::*;
+    use crate::{monitor::Monitor, view::IngestView};
+
+    /// Creates a verifier whose `sum_client` alone refuses to call `holder`.
+    fn create_node(holder: Principal) -> Node {
+        let (directory, principal) = (
+            tempfile::tempdir().unwrap(),
+            Principal::new(Role::Verifier, 1),
+        );
+        let authority = pki::Authority::create(&directory.path().join("ca")).unwrap();
+        pki::issue_identity(&authority, directory.path(), principal).unwrap();
+        let (identity, blocklist) = (
+            Identity::load(directory.path()).unwrap(),
+            Blocklist::default(),
+        );
+        blocklist.insert(holder);
+        Node {
+            config: Default::default(),
+            consortium: Consortium::new(Digest::default(), Vec::new(), Vec::new(), 1),
+            principal,
+            incarnation: 0,
+            revoked_coordinators: Blocklist::default(),
+            client: Client::new(&identity, None),
+            sum_client: Client::new(&identity, None).with_blocklist(blocklist),
+            monitor: Arc::new(Monitor::new(&identity)),
+            identity,
+        }
+    }
+
+    /// On the other connections, a body would delay heartbeats and Raft messages.
+    #[tokio::test]
+    async fn holders_are_called_on_the_connections_of_the_sums() {
+        let holder = Principal::new(Role::Coordinator, 1);
+        let ingest = IngestView {
+            endpoint: Endpoint {
+                principal: holder,
+                address: "127.0.0.1:0".into(),
+            },
+            incarnation: 0,
+            upload_count: 0,
+            copy_delays: Vec::new(),
+            write_rate: 0,
+            silent_ms: 0,
+            is_drained: false,
+            is_slow: false,
+            raft_id: None,
+            is_log_stuck: false,
+            is_record_failing: false,
+            is_unreadable: false,
+        };
+        let fetcher = Fetcher {
+            node: &create_node(holder),
+            state: &FetchState::default(),
+            view: &View {
+                ingest: vec![ingest],
+                ..View::default()
+            },
+            context: &Arc::new(RoundContext {
+                cluster_id: [0; 32],
+                round: 1,
+                model_hash: [0; 32],
+                parameters: Parameters::new(1_024, 1_000, 1_000_000, 100, 1).unwrap(),
+                subset_keys: Vec::new(),
+            }),
+        };
+        let status = fetcher.fetch_projected(holder, &[]).await.err().unwrap();
+        assert_eq!(status.message(), format!("{holder} is revoked"));
+    }
+}

@@ -74,6 +74,35 @@ async fn bulk_call_times_out_only_once_the_link_is_idle() {
 }
 
 #[tokio::test]
+async fn bulk_call_on_a_busy_link_ends_after_32_timeouts() {
+    let (consortium, server) = start_default_server();
+    let (client, timeout) = (consortium.create_client(NODE), SHORT_TIMEOUT);
+    client.connect(&server.endpoint, TIMEOUT).await.unwrap();
+    // A blocking task keeps the paused clock from advancing during I/O.
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv());
+    tokio::time::pause();
+    let start = tokio::time::Instant::now();
+    let fill_link = async {
+        while start.elapsed() < timeout * 40 {
+            server
+                .call(&client, Echo(generate_bytes(50_000)))
+                .await
+                .unwrap();
+            tokio::time::advance(timeout / 4).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        result = client.call_bulk(&server.endpoint, Hang(), timeout) => {
+            assert_status(result, Code::DeadlineExceeded, &["within 6.4s"]);
+        }
+        () = fill_link => panic!("the call has outlasted 40 timeouts"),
+    }
+    assert!(start.elapsed() >= timeout * 32);
+}
+
+#[tokio::test]
 async fn restarted_server_is_reachable_on_the_next_call() {
     let (consortium, mut server) = start_default_server();
     server.state.is_gate_closed.send_replace(true);

@@ -5,7 +5,14 @@ use std::time::Duration;
 use proofgate_core::Role;
 use tokio::time::sleep;
 
-use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_for, wait_until};
+use proofgate_client::Bank;
+use proofgate_core::BankId;
+use proofgate_core::timeouts::RESUMPTION_ALLOWANCE;
+use std::sync::atomic::Ordering::Relaxed;
+
+use crate::support::{
+    BankLink, BufferingProxy, Cluster, Setup, run_with_timeout, wait_for, wait_until,
+};
 
 #[derive(Clone, Copy)]
 enum PathFault {
@@ -80,4 +87,39 @@ async fn leave_path(fault: PathFault) {
         "{sent_bytes} bytes took that path"
     );
     cluster.assert_no_exits();
+}
+
+/// A proxy sends its buffer even if the bank has closed the tunnel, and that competes with the resumed upload.
+#[tokio::test]
+#[should_panic(expected = "known issue: the proxy buffers")]
+async fn known_issue_outage_leaves_no_more_bytes_in_a_proxy_than_a_resumption_allows_for() {
+    const DIMENSION: usize = 2_000_000;
+    let mut setup = Setup::new(3, 0);
+    setup.dimension = DIMENSION;
+    let allowed_bytes =
+        setup.settings.min_upload_rate as usize * RESUMPTION_ALLOWANCE.as_secs() as usize;
+    let cluster = Cluster::start(setup).await;
+    cluster.open_round().await;
+    let link = BankLink::start().await;
+    let proxy = BufferingProxy::start(link.address).await;
+    let mut config = link.load_config(
+        &cluster
+            .nodes
+            .get_directory()
+            .get_bank_config_path(BankId(1)),
+    );
+    config.proxy = Some(proxy.address.into());
+    let bank = Bank::open(&config).unwrap();
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16; DIMENSION]).await.unwrap();
+    link.schedule_outage(600_000);
+    tokio::select! {
+        result = bank.send(&prepared) => panic!("the upload passed the outage: {result:?}"),
+        () = link.wait_for_outage() => {}
+    }
+    let buffered_bytes = proxy.received_bytes.load(Relaxed) - link.state.lock().sent_bytes;
+    assert!(
+        buffered_bytes <= allowed_bytes,
+        "known issue: the proxy buffers {buffered_bytes} bytes; expected at most {allowed_bytes}"
+    );
 }

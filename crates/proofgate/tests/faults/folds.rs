@@ -2,11 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use proofgate_core::{AbortReason, BankId, Role, closing::RoundWait, state::Operation};
-use proofgate_node::rpc::SumRange;
-use tokio::sync::Notify;
+use proofgate_core::{
+    AbortReason, BankId, Role,
+    closing::{FoldError, RoundWait},
+    state::Operation,
+};
+use proofgate_node::rpc::{FoldJob, ReduceRange, StoreFold, SumRange};
+use proofgate_transport::{Peer, Router};
+use tokio::sync::{Notify, watch};
 
-use crate::support::{ANY_NODE, Cluster, Setup, run_with_timeout, wait_until};
+use crate::{
+    evicted_servers::start_server,
+    support::{ANY_NODE, Cluster, Setup, run_with_timeout, wait_for, wait_until},
+};
 
 pub async fn wait_for_fold(cluster: &Cluster, participant_count: u32) {
     wait_until("a fold", async || {
@@ -199,6 +207,63 @@ async fn folds_that_no_majority_stores_do_not_accumulate() {
     round.expect_receipts(&honest).await;
     round.finish().await;
     cluster.assert_no_exits();
+}
+
+/// A mock holder never answers. The third request has fewer participants, as one that was reordered may have.
+#[tokio::test]
+async fn each_request_for_a_fold_cancels_the_running_one() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    let coordinators = cluster.list_leader_first().await;
+    let [target, holder] = [1, 2].map(|index| cluster.get_endpoint(coordinators[index]));
+    cluster.kill_nodes(&[holder.principal]);
+    let requested_nonce = Arc::new(watch::Sender::new(0));
+    let record_request = async |nonce: Arc<watch::Sender<u64>>, _: Peer, request: ReduceRange| {
+        nonce.send_replace(request.job.nonce);
+        std::future::pending().await
+    };
+    let router = Router::new().route(&requested_nonce, record_request);
+    let _server = start_server(&cluster, &holder, router).await;
+    let request_fold = async |nonce, participant_count| {
+        let request = StoreFold {
+            job: Arc::new(FoldJob {
+                round: round.number,
+                nonce,
+                shares: vec![(holder.clone(), Vec::new())],
+                weights: Default::default(),
+                timeout: Duration::from_secs(3_600),
+            }),
+            base: None,
+            participant_count,
+            corrections: Vec::new(),
+            class_sums: Vec::new(),
+            is_direct: true,
+        };
+        wait_for("the end of a fold", async || {
+            let client = cluster.open_node_client(cluster.wait_for_leader().await);
+            (client
+                .call(&target, request.clone(), request.job.timeout)
+                .await)
+                .ok()
+        })
+        .await
+    };
+    let mut nonces = requested_nonce.subscribe();
+    let mut running = Box::pin(request_fold(1, 2));
+    for (nonce, participant_count) in [(2, 2), (3, 1)] {
+        tokio::select! {
+            result = &mut running => panic!("the fold has ended by itself with {result:?}"),
+            _ = nonces.wait_for(|&requested| requested == nonce - 1) => {}
+        }
+        let mut next = Box::pin(request_fold(nonce, participant_count));
+        tokio::select! {
+            result = &mut next => panic!("the later fold has ended with {result:?}"),
+            result = running => assert_eq!(result, Err(FoldError::NoMajority)),
+        }
+        running = next;
+    }
+    round.submit_all().await;
+    round.finish().await;
 }
 
 /// After two timeouts, the caller's timeout allows for thin links, and can be minutes.

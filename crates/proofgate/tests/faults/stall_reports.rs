@@ -197,6 +197,55 @@ async fn known_issue_banks_that_upload_to_different_nodes_report_an_unreachable_
     );
 }
 
+/// Each bank reaches the first node, on a full link whose queue delays the answers by 3 s.
+#[tokio::test]
+#[should_panic(expected = "known issue: a node behind a full link is reported as unreachable")]
+async fn known_issue_node_behind_a_full_link_is_not_reported_as_unreachable_from_banks() {
+    const DIMENSION: usize = 200_000;
+    let mut setup = Setup::new(3, 0);
+    setup.dimension = DIMENSION;
+    let cluster = Cluster::start(setup).await;
+    cluster.open_round().await;
+    let coordinators = cluster.list_leader_first().await;
+    let targets = [1, 0].map(|index| cluster.get_endpoint(coordinators[index]));
+    join_all((1..=6).map(async |id| {
+        let link = BankLink::start().await;
+        let bank = cluster.nodes.open_bank(BankId(id)).unwrap();
+        let round = bank.await_next_round().await.unwrap();
+        let prepared = bank.prepare(&round, vec![1_i16; DIMENSION]).await.unwrap();
+        let submission = prepared.load_submission().await.unwrap();
+        let send = bank
+            .get_session()
+            .send_header(&submission, Default::default());
+        run_with_timeout("the header", send).await.unwrap();
+        let session = link.open_bank(&cluster, id).get_session().clone();
+        link.state.lock().congested_address = Some(targets[0].address.clone());
+        link.state.lock().round_trip = Duration::from_secs(3);
+        let is_connected = async || {
+            session
+                .get_client()
+                .connect(&targets[0], CALL_TIMEOUT)
+                .await
+                .is_ok()
+        };
+        wait_until("a connection on the full link", is_connected).await;
+        link.state.lock().round_trip = Duration::ZERO;
+        let Submission { header, body, .. } = &submission;
+        wait_until("an upload", async || {
+            let upload = session.upload_body(header, body.clone(), &targets, Default::default());
+            upload.await.is_ok()
+        })
+        .await;
+    }))
+    .await;
+    let alarm = cluster.wait_for_alarm("unreachable_from_banks", None);
+    let result = tokio::time::timeout(Duration::from_secs(30), alarm).await;
+    assert!(
+        result.is_err(),
+        "known issue: a node behind a full link is reported as unreachable"
+    );
+}
+
 #[tokio::test]
 async fn node_that_has_died_is_not_reported_as_unreachable_from_banks() {
     let cluster = Cluster::start(Setup::new(4, 4)).await;

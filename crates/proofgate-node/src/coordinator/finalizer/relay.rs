@@ -131,14 +131,10 @@ pub(super) async fn call_or_relay<R: Relayable>(
             false => client.call(callee, request.clone(), R::TIMEOUT).await,
         }
     };
-    let wait_for_cut_link = async {
-        leader_connection.wait_for_cut_link(member).await;
-        // A mask sum that fills a thin link delays the polls on it.
-        while is_bulk && client.has_received_within(callee, NODE_DOWN_TIMEOUT) {
-            sleep(COORDINATOR_POLL_INTERVAL).await;
-            leader_connection.wait_for_cut_link(member).await;
-        }
-    };
+    let wait_for_cut_link = wait_until_relay_is_needed(
+        || leader_connection.wait_for_cut_link(member),
+        || is_bulk && client.has_received_within(callee, NODE_DOWN_TIMEOUT),
+    );
     tokio::select! {
         biased;
         () = wait_for_cut_link => {}
@@ -147,4 +143,42 @@ pub(super) async fn call_or_relay<R: Relayable>(
     let request = request.into_relayed();
     let response = leader_connection.call_leader(RelayCall { member, request }, R::TIMEOUT);
     R::from_relayed(response.await?).ok_or_else(|| to_retry("the leader has relayed another call"))
+}
+
+/// Returns once the link counts as cut, unless `is_receiving`: a mask sum that fills a thin link delays the polls on it.
+async fn wait_until_relay_is_needed<F: Future<Output = ()>>(
+    wait_for_cut_link: impl Fn() -> F,
+    is_receiving: impl Fn() -> bool,
+) {
+    wait_for_cut_link().await;
+    while is_receiving() {
+        sleep(COORDINATOR_POLL_INTERVAL).await;
+        wait_for_cut_link().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::Instant;
+
+    use super::*;
+
+    /// The polls get no answer until 5 s, and again from `cut_seconds` on.
+    #[tokio::test(start_paused = true)]
+    async fn call_is_relayed_only_while_polls_and_its_own_connection_are_both_silent() {
+        for (receiving_seconds, cut_seconds, expected_seconds) in
+            [(0, 0, 0), (10, 0, 10), (10, 20, 20)]
+        {
+            let start = Instant::now();
+            let get_seconds = || start.elapsed().as_secs();
+            let wait_for_cut_link = || async {
+                while (5..cut_seconds).contains(&get_seconds()) {
+                    sleep(COORDINATOR_POLL_INTERVAL).await;
+                }
+            };
+            wait_until_relay_is_needed(wait_for_cut_link, || get_seconds() < receiving_seconds)
+                .await;
+            assert_eq!(get_seconds(), expected_seconds);
+        }
+    }
 }

@@ -67,7 +67,7 @@ impl LinkState {
 
 pub struct BankLink {
     pub state: Arc<Mutex<LinkState>>,
-    address: SocketAddr,
+    pub address: SocketAddr,
     _listener: JoinSet<()>,
 }
 

@@ -1,6 +1,7 @@
 //! A cluster with failpoints, and rounds whose results are checked exactly.
 
 mod bank_link;
+mod buffering_proxy;
 mod cluster;
 mod failpoints;
 mod round;
@@ -8,6 +9,7 @@ mod round;
 use std::time::Duration;
 
 pub use bank_link::BankLink;
+pub use buffering_proxy::BufferingProxy;
 pub use cluster::{Cluster, Setup};
 pub use failpoints::ANY_NODE;
 pub use round::{CHEATER, HONEST_BANKS, Proven, Round, choose_coordinator};
