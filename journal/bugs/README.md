@@ -254,6 +254,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A hacked coordinator could fill the others' memory and disks with log entries](unbounded-raft-log.md)
 - [An undecided body is never uploaded again](undecided-body-is-never-uploaded-again.md)
 - [Folds that no majority stored filled the other disks](unlogged-folds-fill-the-disk.md)
+- [A holder with hung reads got the timeout of a thin link](hung-holder-gets-the-thin-link-timeout.md)
 - [Unreachable leader keeps leading](unreachable-leader-keeps-leading.md)
 - [Unread uploads took gigabytes outside `upload_memory_mib`](unread-upload-fills-memory.md)
 - [One unreadable body of an ended round kept its node from taking uploads](unreadable-body-drains-its-node.md)

@@ -8,4 +8,5 @@ closed, beside the resumed upload.
 
 **Not tried.** A bank behind a proxy could limit its unconfirmed bytes. Statuses arrive only every 250 ms, so a limit that helps here would slow fast links, unless it follows the measured rate.
 
-**Test.** None. It needs a proxy's kernel buffers in front of a shaped link, and even there most rounds pass.
+**Test.** `bank_paths::known_issue_outage_leaves_no_more_bytes_in_a_proxy_*` shows only the likely cause: at the outage, a proxy with a buffer of 4 MiB held 3.7 MB, and a resumption allows for 2 MB.
+The refusal itself has no test, since most rounds pass.
