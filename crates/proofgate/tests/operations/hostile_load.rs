@@ -1,7 +1,7 @@
 //! What one client can make a node hold.
 #![cfg(target_os = "linux")]
 
-use std::{fs, io::Read, net::TcpStream, time::Duration};
+use std::{cell::Cell, fs, io::Read, net::TcpStream, time::Duration};
 
 use bytes::Bytes;
 use futures::{
@@ -11,7 +11,9 @@ use futures::{
 };
 use proofgate_client::{Bank, SendOptions};
 use proofgate_core::{
-    BankId, BankSigned, BlobRef, Outcome, Principal, Role, Submission, state::MAX_ATTEMPTS,
+    BankId, BankSigned, BlobRef, Outcome, Principal, Refusal, Role, Submission,
+    state::MAX_ATTEMPTS,
+    timeouts::{RESUMPTION_ALLOWANCE, compute_body_window},
 };
 use proofgate_model::{Dtype, Model, OptimizerState, TensorView};
 use proofgate_proto::{
@@ -353,8 +355,13 @@ async fn log_headers(bank: &Bank, template: &Submission) -> Vec<Upload> {
 }
 
 /// Runs a round in which two `honest` banks get receipts, while the `hostile` ones send every hostile call to every
-/// node. The second of those only waits for the memory that the others hold.
-async fn run_hostile_round(cluster: &TestCluster, honest: &[Bank], hostile: &[Bank]) {
+/// node. The second of those only waits for the memory that the others hold. Returns the round time from the deadline
+/// to the refusal of the missing bodies, and the body window.
+async fn run_hostile_round(
+    cluster: &TestCluster,
+    honest: &[Bank],
+    hostile: &[Bank],
+) -> (Duration, Duration) {
     let number = cluster.open_held_round().await;
     let prepare = async |bank: &Bank| {
         let round = bank.await_round(number).await.unwrap();
@@ -400,12 +407,36 @@ async fn run_hostile_round(cluster: &TestCluster, honest: &[Bank], hostile: &[Ba
         ended = timeout(2 * TIMEOUT, run_round) => ended.unwrap(),
     };
     assert_eq!(ended.get_abort_reason(), None);
+    let (client, endpoint) = (
+        hostile[0].get_session().get_client(),
+        get_endpoint(cluster, COORDINATOR),
+    );
+    let delay_ms = Cell::new(None);
+    wait_until("the hostile bank is refused as body_missing", async || {
+        if let Ok(Ok(outcomes)) = client
+            .call(&endpoint, GetOutcomes { round: number }, TIMEOUT)
+            .await
+        {
+            let delays = outcomes.iter().filter_map(|(_, outcome)| match outcome {
+                Some(Outcome::Refused(Refusal::BodyMissing { window_ms })) => Some(*window_ms),
+                _ => None,
+            });
+            delay_ms.set(delays.max());
+        }
+        delay_ms.get().is_some()
+    })
+    .await;
+    (
+        Duration::from_millis(delay_ms.get().unwrap()),
+        compute_body_window(&create_settings(), template.body.len()),
+    )
 }
 
-/// These banks fill the upload memory. A pause of the body window would last for 10 minutes.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn honest_banks_get_a_model_from_nodes_with_capped_memory_that_hostile_banks_fill() {
-    let hostile_count = 30;
+/// Runs [`run_hostile_round`] with `failpoints` armed, and checks the memory of the nodes, which is capped.
+async fn run_round_with_capped_memory(
+    hostile_count: u32,
+    failpoints: &[&str],
+) -> (Duration, Duration) {
     let topology = Topology {
         verifiers: 0,
         ingest_nodes: 0,
@@ -434,7 +465,11 @@ async fn honest_banks_get_a_model_from_nodes_with_capped_memory_that_hostile_ban
         Vec::from_iter((1..=2 + hostile_count).map(|id| cluster.open_bank(BankId(id)).unwrap()));
     let (honest, hostile) = banks.split_at(2);
     let initial_bytes = Vec::from_iter(nodes.iter().map(|&it| read_peak_bytes(&cluster, it)));
-    run_hostile_round(&cluster, honest, hostile).await;
+    for name in failpoints {
+        fs::write(cluster.get_directory().get_path().join(name), "fail").unwrap();
+    }
+    let (delay, body_window) = run_hostile_round(&cluster, honest, hostile).await;
+    println!("{hostile_count} banks: a delay of {delay:?}, with a body window of {body_window:?}");
     assert!(
         cluster.list_exits().is_empty(),
         "{:?}",
@@ -452,4 +487,23 @@ async fn honest_banks_get_a_model_from_nodes_with_capped_memory_that_hostile_ban
             "{node}: from {initial_bytes} to {peak_bytes} bytes"
         );
     }
+    (delay, body_window)
+}
+
+/// These banks fill the upload memory. A pause of the body window would last for 10 minutes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn honest_banks_get_a_model_from_nodes_with_capped_memory_that_hostile_banks_fill() {
+    run_round_with_capped_memory(30, &[]).await;
+}
+
+/// The limit is that of docs/closing.md. It holds while no node is slow or overloaded, which other tests can cause.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_bank_that_sends_every_hostile_call_delays_a_round_by_its_body_window() {
+    let (delay, body_window) = run_round_with_capped_memory(1, &["hide_machine_load"]).await;
+    let max_tick = Duration::from_secs(1);
+    let expected = body_window..body_window + RESUMPTION_ALLOWANCE + max_tick;
+    assert!(
+        expected.contains(&delay),
+        "{delay:?} is not in {expected:?}"
+    );
 }

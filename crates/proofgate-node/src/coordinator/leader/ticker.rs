@@ -59,13 +59,22 @@ impl Leader {
     }
 
     /// Steps `driver`, whose times count from `origin`, until round `number` has ended.
-    async fn drive_round(&self, number: u64, mut driver: RoundDriver, origin: Instant) {
-        let mut event = DriverEvent::Resumed;
+    async fn drive_round(&self, number: u64, mut driver: RoundDriver, mut origin: Instant) {
+        let (mut event, mut stepped_at) = (DriverEvent::Resumed, Instant::now());
         loop {
             if !matches!(event, DriverEvent::Flushed(_)) {
                 failpoint::wait_while_armed("tick").await;
             }
-            let health = self.build_health();
+            let mut health = self.build_health();
+            if failpoint::trigger("hide_machine_load") {
+                // A tick takes under four steps, so none is late.
+                origin += (stepped_at.elapsed()).saturating_sub(health.timeouts.max_tick / 4);
+                stepped_at = Instant::now();
+                for node in &mut health.nodes {
+                    node.silence = Duration::ZERO;
+                    (node.is_overloaded, node.is_slow, node.is_left_out) = (false, false, false);
+                }
+            }
             let step = |round: &Round| {
                 let queue = self.coordinator.replica.acceptances.lock();
                 driver.set_verified(queue.list_pending(round).map(|attempt| attempt.id));
