@@ -395,3 +395,24 @@ fn replay_from_a_smaller_committee_is_refused_as_a_replay_unless_the_rules_are_o
         (cluster.state.verify_evidence(&create_consortium(3))).unwrap();
     }
 }
+
+/// The commitment has the length of 6 subsets, in a round with 3.
+#[test]
+fn commitment_for_a_larger_committee_that_no_retained_round_has_is_too_large() {
+    let mut larger = Cluster::start();
+    larger.accept_banks(0..2);
+    (larger.operate(Operation::AddCoordinator(create_member(4)))).unwrap();
+    larger.apply(create_ready_report(&larger.state, CoordinatorId(4)));
+    larger.publish();
+    let bytes = larger.prepare_valid(0).commitment.statement.bytes.clone();
+    let (mut cluster, key) = (Cluster::start(), derive_key(BankId(0), 0));
+    let mut replay = alter_header(&cluster.prepare_valid(0), &key, |header| {
+        header.commitment = Digest::compute(&bytes)
+    });
+    let commitment = Commitment {
+        bytes,
+        ..replay.commitment.statement.clone()
+    };
+    replay.commitment = BankSigned::sign(commitment, &key).into();
+    assert_eq!(cluster.submit(&replay).unwrap().get_reason(), "too_large");
+}

@@ -359,3 +359,22 @@ async fn unreadable_body_of_an_ended_round_awaits_a_copy_and_fails_no_disk() {
         assert!(node.store.read_proof(1, id).unwrap() == Some(proof));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "known issue: a body is deleted after a wrong copy of its proof")]
+async fn known_issue_wrong_read_at_the_end_of_a_round_loses_a_proof() {
+    let fixture = Fixture::new(1);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let submission = fixture.create_submission();
+    fixture.upload(&submission, &[&node]).await.unwrap();
+    let path = get_segment_path(&node);
+    // The store cannot tell this change from a read that returns a wrong bit.
+    let mut bytes = fs::read(&path).unwrap();
+    bytes[300] ^= 1;
+    fs::write(&path, bytes).unwrap();
+    node.store.delete_ended(1, &[1]).await;
+    assert!(
+        path.exists(),
+        "known issue: a body is deleted after a wrong copy of its proof"
+    );
+}
