@@ -15,6 +15,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Keras variables with equal shapes were swapped](keras-variables-are-swapped.md)
 - [A replacement under a lying leader lost the last rounds, or a confirmed order](last-rounds-at-replaced-member.md)
 - [A bank that had lost its saved submission got `commitment_conflict`](lost-submission-conflicts.md)
+- [A retained proof that every node had misread once was deleted](misread-proof-is-deleted.md)
 - [One bank in 20 poisoned running statistics, and rare features were clipped](one-bank-poisons-running-statistics.md)
 - [A repeated eviction leaves an aborted round without its announcement](open-aborted-round-lacks-announcement.md)
 - [An earlier committee's majority verifies a receipt or an abort](open-earlier-committee-accepts-minority.md)
@@ -137,7 +138,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Commands of the manual failed after a restore](manual-fails-after-a-restore.md)
 - [Masked updates outlived their round after a disk fault](masked-updates-outlive-a-disk-fault.md)
 - [One node's mismatch kept an upload from resuming](mismatch-disables-resumption.md)
-- [A retained proof that every node had misread once was deleted](misread-proof-is-deleted.md)
 - [`load_into` accepted a module that lacked frozen layers](missing-frozen-layer-is-ignored.md)
 - [A `skip` that matched nothing was ignored](misspelt-skip-is-ignored.md)
 - [Tensors of a module were left out of the model, or got the wrong role](module-state-is-left-out.md)
