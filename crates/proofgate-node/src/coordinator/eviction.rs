@@ -52,8 +52,8 @@ use crate::{
     history::record_interrupted_rounds,
     node::{Node, Tasks, check_not_revoked, run_blocking, to_retry},
     raft::{
-        AppliedState, check_cluster, load_restart, replay_stored_log, restore_logged_receipts,
-        store_restart,
+        AppliedState, check_cluster, load_restart, replay_earlier_log, replay_stored_log,
+        restore_logged_receipts, store_restart,
     },
     rpc::{GetRestart, GetRestartOrder},
     schema,
@@ -141,6 +141,15 @@ pub(super) async fn run_suspended(
     mut state: ClusterState,
 ) -> anyhow::Result<()> {
     restore_logged_receipts(&node, &mut state);
+    // A log from before an eviction must not vote, but may have the only copy of its certified rounds.
+    let epoch = get_recorded_epoch(&signer);
+    let is_empty = state.certificates.is_empty() && state.operator_chain.get_orders().is_empty();
+    if is_empty && epoch > 0 {
+        match replay_earlier_log(&node, epoch).await {
+            Ok(earlier) => state = earlier.unwrap_or(state),
+            Err(error) => tracing::warn!(%error, "cannot read the logs that were set aside"),
+        }
+    }
     node.monitor
         .raise_alarm("suspended", SUSPENSION_CAUSE.to_owned());
     let applied = Arc::new(AppliedState::new(state, 0));

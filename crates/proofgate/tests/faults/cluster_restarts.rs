@@ -2,8 +2,13 @@
 
 use std::fs;
 
-use proofgate_core::{Certificate, CoordinatorId, Principal, timeouts::CALL_TIMEOUT};
-use proofgate_proto::{bank::ListCertificates, operator::SUSPENSION_CAUSE};
+use proofgate_core::{
+    Certificate, CoordinatorId, Principal, state::Operation, timeouts::CALL_TIMEOUT,
+};
+use proofgate_proto::{
+    bank::ListCertificates,
+    operator::{GetRetained, SUSPENSION_CAUSE},
+};
 use proofgate_transport::Code;
 
 use crate::{
@@ -20,6 +25,39 @@ async fn restart_cluster(cluster: &Cluster) -> Result<Option<Certificate>, Strin
 fn lose_two_disks(cluster: &Cluster, members: &[Principal]) {
     cluster.kill_nodes(members);
     (members[..2].iter()).for_each(|&node| cluster.nodes.wipe_node(node).unwrap());
+}
+
+/// Restarts the cluster while the data directories of the first two `members` are not mounted.
+async fn restart_without_two_volumes(cluster: &Cluster, members: &[Principal]) {
+    for &member in members {
+        cluster.wait_until_caught_up(member).await;
+    }
+    cluster.kill_nodes(&members[..2]);
+    for volume in members[..2].iter().map(|&it| cluster.get_data_path(it)) {
+        fs::rename(&volume, volume.with_extension("old")).unwrap();
+    }
+    cluster.start_nodes(&members[..2]);
+    restart_cluster(cluster).await.unwrap();
+    wait_for_voters(cluster, members).await;
+}
+
+/// Stops `members`, and replaces the data directories of the first two with those from before the restart.
+fn mount_old_volumes(cluster: &Cluster, members: &[Principal]) {
+    cluster.kill_nodes(members);
+    for volume in members[..2].iter().map(|&it| cluster.get_data_path(it)) {
+        fs::remove_dir_all(&volume).unwrap();
+        fs::rename(volume.with_extension("old"), volume).unwrap();
+    }
+}
+
+async fn wait_for_stored_rounds(cluster: &Cluster, member: Principal, rounds: &[u64]) {
+    let client = cluster.operator.get_session().get_client();
+    let endpoint = cluster.get_endpoint(member);
+    wait_until("the stored rounds", async || {
+        let retained = client.call(&endpoint, GetRetained, CALL_TIMEOUT).await;
+        retained.is_ok_and(|it| rounds.iter().all(|round| it.stored_rounds.contains(round)))
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -130,12 +168,62 @@ async fn restart_needs_no_absent_member_for_an_expired_round() {
     for _ in 0..2 {
         cluster.run_round().await;
     }
-    cluster
-        .operate(proofgate_core::state::Operation::Configure(settings))
-        .await;
+    cluster.operate(Operation::Configure(settings)).await;
     let members = cluster.list_coordinators();
     cluster.wait_until_caught_up(members[2]).await;
     lose_two_disks(&cluster, &members[..2]);
     cluster.start_nodes(&members[1..2]);
     restart_cluster(&cluster).await.unwrap();
+}
+
+#[tokio::test]
+async fn restart_reads_the_only_copy_from_volumes_that_missed_a_restart() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let members = cluster.list_coordinators();
+    let round = cluster.open_round().await;
+    let submissions = round.submit_all().await;
+    round.finish().await;
+    for _ in 0..2 {
+        cluster.run_round().await;
+    }
+    cluster.open_round().await;
+    wait_for_stored_rounds(&cluster, members[0], &[1, 2, 3]).await;
+    restart_without_two_volumes(&cluster, &members).await;
+    mount_old_volumes(&cluster, &members);
+    cluster.nodes.wipe_node(members[2]).unwrap();
+    cluster.start_nodes(&members);
+    restart_cluster(&cluster).await.unwrap();
+    wait_for_stored_rounds(&cluster, members[2], &[1, 2, 3]).await;
+    round.expect_receipts(&submissions).await;
+    cluster.run_round().await;
+}
+
+#[tokio::test]
+async fn old_volumes_do_not_replace_the_absent_member_that_has_the_last_round() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let members = cluster.list_coordinators();
+    cluster.run_round().await;
+    cluster.open_round().await;
+    for &member in &members {
+        wait_for_stored_rounds(&cluster, member, &[1]).await;
+    }
+    restart_without_two_volumes(&cluster, &members).await;
+    let round = cluster.open_round().await;
+    cluster.operate(Operation::Pause).await;
+    let submissions = round.submit_all().await;
+    round.finish().await;
+    wait_for_stored_rounds(&cluster, members[2], &[round.number]).await;
+    mount_old_volumes(&cluster, &members);
+    cluster.start_nodes(&members[..2]);
+    let error = restart_cluster(&cluster).await.unwrap_err();
+    let expected = format!(
+        "holds round {}; {} did not answer",
+        round.number, members[2]
+    );
+    assert!(error.contains(&expected), "{error}");
+    // An export reads the suspended members.
+    wait_for_stored_rounds(&cluster, members[0], &[1]).await;
+    cluster.start_nodes(&members[2..]);
+    restart_cluster(&cluster).await.unwrap();
+    round.expect_receipts(&submissions).await;
 }
