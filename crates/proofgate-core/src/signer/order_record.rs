@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{Denial, signer_state::Signer};
 use crate::{
-    Announcement, Signed,
-    state::{ClusterState, Operation, OperatorChain, Order},
+    Announcement, CommitteeChain, Consortium, Role, Signed,
+    state::{ClusterState, Exclusions, Operation, OperatorChain, Order, OrderedState},
 };
 
 /// The latest chain of orders that a coordinator has applied.
@@ -40,6 +40,26 @@ impl OrderRecord {
         let is_eviction =
             |order: &&Arc<Signed<Order>>| matches!(order.statement.operation, Operation::Evict(_));
         self.orders.iter().filter(is_eviction).count() as u32
+    }
+
+    /// Returns the keys of the revoked banks, and the principals that an order revokes or evicts by name. Other
+    /// revocations depend on changes of the committee, which `committees` may lack.
+    pub fn derive_exclusions(
+        &self,
+        consortium: &Consortium,
+        committees: &CommitteeChain,
+    ) -> Exclusions {
+        let revoked = (self.orders.iter()).filter_map(|order| match order.statement.operation {
+            Operation::Revoke(principal) if principal.role != Role::Bank => Some(principal),
+            Operation::Evict(evicted) => Some(evicted.into()),
+            _ => None,
+        });
+        let ordered = OrderedState::replay(consortium, committees, &self.orders);
+        Exclusions {
+            revoked_keys: (ordered.map(|it| it.exclusions.revoked_keys)).unwrap_or_default(),
+            revoked_principals: revoked.collect(),
+            ..Exclusions::default()
+        }
     }
 
     /// Returns the record of the chain in `state`, if that covers this one and differs from it.

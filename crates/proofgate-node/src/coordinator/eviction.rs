@@ -23,7 +23,7 @@ use proofgate_core::{
     AcceptanceBatch, Announcement, BlobRef, Participants, Role, Signed,
     eviction::{MemberState, Responder},
     protobuf::Message,
-    signer::{Report, SealProgress, SignedSettlement},
+    signer::{OrderRecord, Report, SealProgress, SignedSettlement},
     state::{ClusterState, Exclusions, Operation, Order, Restart, RestartOrder, Transcript},
     timeouts::{CALL_TIMEOUT, SEAL_LIMIT_TIMEOUT},
 };
@@ -72,6 +72,8 @@ pub(super) struct Evictor {
     restart: Option<Restart>,
     /// Those of `restart`. The applied state lacks them while a new disk catches up.
     exclusions: Exclusions,
+    /// The order record at the start and its revocations, if the applied state then lacked one of its orders.
+    recorded_exclusions: Option<(Arc<OrderRecord>, Exclusions)>,
     seal_limit_renewed: Notify,
     /// Held from a change of the files until the process restarts.
     transition: Mutex<()>,
@@ -187,6 +189,16 @@ impl Evictor {
             }
             _ => Exclusions::default(),
         };
+        // A later restart has chosen among the forks of the orders.
+        let record = signer.summarize_record().order_record.filter(|record| {
+            record.get_epoch() >= get_epoch(&restart)
+                && !record.is_covered_by(&applied.read().operator_chain)
+        });
+        let committees = node.consortium.to_chain()?;
+        let recorded_exclusions = record.map(|record| {
+            let exclusions = record.derive_exclusions(&node.consortium, &committees);
+            (record, exclusions)
+        });
         let evictor = Arc::new(Self {
             node: node.clone(),
             applied: applied.clone(),
@@ -194,6 +206,7 @@ impl Evictor {
             is_suspended,
             restart,
             exclusions,
+            recorded_exclusions,
             seal_limit_renewed: Notify::new(),
             transition: Mutex::default(),
             must_restart: Notify::new(),
@@ -204,10 +217,17 @@ impl Evictor {
         Ok(evictor)
     }
 
-    /// Denies a peer that the applied state or the latest restart has revoked.
+    /// Denies a peer that the applied state, the latest restart or the order record has revoked.
     pub fn authorize_peer(&self, peer: &Peer) -> Result<(), Status> {
         check_not_revoked(&self.exclusions, peer)?;
-        check_not_revoked(&self.applied.read().roster.exclusions, peer)
+        let state = self.applied.read();
+        if let Some((record, exclusions)) = &self.recorded_exclusions
+            && exclusions.is_revoked(peer.principal, peer.public_key)
+            && !record.is_covered_by(&state.operator_chain)
+        {
+            return check_not_revoked(exclusions, peer);
+        }
+        check_not_revoked(&state.roster.exclusions, peer)
     }
 
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {

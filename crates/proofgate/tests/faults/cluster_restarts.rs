@@ -81,6 +81,30 @@ async fn suspended_member_without_a_log_asks_a_bank_to_retry() {
 }
 
 #[tokio::test]
+async fn new_disk_denies_an_evicted_coordinator_and_a_revoked_bank() {
+    use proofgate_core::BankId;
+    use proofgate_node::rpc::GetWriteClaim;
+
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let members = cluster.list_coordinators();
+    crate::eviction::evict(&cluster, members[2]).await;
+    cluster.operate(Operation::Revoke(BankId(1).into())).await;
+    lose_two_disks(&cluster, &members);
+    cluster.start_nodes(&members[..1]);
+    let endpoint = cluster.get_endpoint(members[0]);
+    let [member, evicted] = [1, 2].map(|index| cluster.open_node_client(members[index]));
+    wait_until("an answer to a member", async || {
+        (member.call(&endpoint, GetWriteClaim(1), CALL_TIMEOUT).await).is_ok()
+    })
+    .await;
+    let call = evicted.call(&endpoint, GetWriteClaim(1), CALL_TIMEOUT);
+    assert_eq!(call.await.unwrap_err().code(), Code::PermissionDenied);
+    let bank = cluster.get_session(1).get_client();
+    let call = bank.call(&endpoint, ListCertificates { first_round: 1 }, CALL_TIMEOUT);
+    assert_eq!(call.await.unwrap_err().code(), Code::PermissionDenied);
+}
+
+#[tokio::test]
 async fn unused_id_restarts_the_cluster_each_time() {
     let cluster = Cluster::start(Setup::new(3, 0)).await;
     for _ in 0..2 {
