@@ -7,7 +7,7 @@ A model tester found them on real processes, with the [restart](survivors-gave-o
 | Two volumes that were not mounted during the restart came back, elected a leader, gave out an old model as the latest and served a revoked bank | Only the data directory named the epoch, and the old log matched its write counter | A log of an earlier epoch than the order record's is set aside | Only a [suspended member](old-volume-was-not-read.md) reads such a log. A volume with a suspended state stays suspended until it gets the restart from a peer, or the next one |
 | With 2 of 3 disks lost, every bank's loop ended with "not enrolled" | A suspended member denied by its empty roster | It asks a bank or an operator that it does not know to retry | An unknown key is denied only after the eviction |
 | A second restart printed "done", and the cluster stayed stalled | An eviction counted as complete once a majority had a log of its epoch, with or without a vote | An id that is neither a member's nor registered always restarts the cluster | A needless repetition aborts a round |
-| A restart dropped a round that an absent member held. A new disk then refused the snapshot, and accused the honest leader | The signers' records gave two certificates without a ledger, and a snapshot could lack one per epoch | If lost disks, absent members and the evicted one are a majority, and one of the last two rounds is missing, the command fails and names the absent members. A snapshot may lack two rounds per eviction of a non-member | The members stay suspended until the absent one runs, with any disk. A lying leader can hide one more round per such eviction from a new disk |
+| A restart dropped a round that an absent member held. A new disk then refused the snapshot, and accused the honest leader | The signers' records gave two certificates without a ledger, and a snapshot could lack one per epoch | If lost disks, absent members and the evicted one are a majority, and one of the last two rounds is missing, the command fails and names the absent members. A snapshot may lack two rounds per epoch | The members stay suspended until the absent one runs, with any disk. A lying leader can hide one more round per epoch from a new disk |
 
 The tester also read that a member without a log accepts the restart of a revoked operator. It now checks its order record, as it does for a freeze (`member_without_a_log_refuses_the_restart_of_a_revoked_operator`).
 

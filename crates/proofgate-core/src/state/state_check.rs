@@ -193,12 +193,10 @@ impl ClusterState {
         self.verify_succession(&ordered_state)?;
         self.verify_archive()?;
         // Coordinators delete the blobs of a round that is not archived. An eviction may publish a round
-        // whose ledger the evicted leader has replaced everywhere. That of a non-member follows lost disks,
-        // after which the signers' records can also be the only source of the round before it.
+        // whose ledger the evicted leader has replaced everywhere. After lost disks, the signers' records
+        // can also be the only source of the round before it.
         let missing = self.list_missing_rounds(charter.first_round, &terms);
-        let evicted = self.operator_chain.list_evicted();
-        let restart_count = evicted.filter(|&id| !committees.has_member(id)).count();
-        let is_complete = missing.len() <= self.get_epoch() as usize + restart_count;
+        let is_complete = missing.len() <= 2 * self.get_epoch() as usize;
         require_support("choice of retained rounds", is_complete)?;
         self.round
             .iter()

@@ -134,23 +134,25 @@ fn snapshot_neither_strips_nor_pads_the_signatures_of_a_retained_announcement() 
 }
 
 /// An eviction drops such rounds. Its state would then lack the published rounds that they have
-/// expired, and no coordinator would install it as a snapshot.
+/// expired. With more than two of those, no coordinator would install it as a snapshot.
 #[test]
 fn snapshot_archives_no_round_without_a_signed_announcement() {
-    let (consortium, mut cluster) = (create_consortium(3), Cluster::start());
-    end_rounds(&mut cluster, "p");
-    let own = cluster.state.clone();
-    end_rounds(&mut cluster, "paaa");
-    let mut snapshot = cluster.state.clone();
-    snapshot.check_snapshot(&consortium, &own).unwrap();
-    for round in &mut snapshot.archive {
-        let announcement = &mut Arc::make_mut(round).announcement;
-        Arc::make_mut(announcement).signatures.clear();
+    for (results, is_restorable) in [("paaa", true), ("ppaaa", false)] {
+        let (consortium, mut cluster) = (create_consortium(3), Cluster::start());
+        end_rounds(&mut cluster, "p");
+        let own = cluster.state.clone();
+        end_rounds(&mut cluster, results);
+        let mut snapshot = cluster.state.clone();
+        snapshot.check_snapshot(&consortium, &own).unwrap();
+        for round in &mut snapshot.archive {
+            let announcement = &mut Arc::make_mut(round).announcement;
+            Arc::make_mut(announcement).signatures.clear();
+        }
+        let restored = evict_in_chain(&snapshot, CoordinatorId(1));
+        assert_eq!(restored.verify_evidence(&consortium).is_ok(), is_restorable);
+        let error = snapshot.check_snapshot(&consortium, &own).unwrap_err();
+        assert!(error.to_string().contains("retained rounds"), "{error}");
     }
-    let restored = evict_in_chain(&snapshot, CoordinatorId(1));
-    restored.verify_evidence(&consortium).unwrap_err();
-    let error = snapshot.check_snapshot(&consortium, &own).unwrap_err();
-    assert!(error.to_string().contains("retained rounds"), "{error}");
 }
 
 #[test]

@@ -184,6 +184,27 @@ async fn new_disk_accepts_the_state_of_a_restart_that_lacks_two_rounds() {
 }
 
 #[tokio::test]
+async fn newcomer_accepts_the_state_of_an_eviction_that_lacks_two_rounds() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let members = cluster.list_leader_first().await;
+    cluster.kill_nodes(&members[2..]);
+    for _ in 0..2 {
+        cluster.run_round().await;
+    }
+    lose_two_disks(&cluster, &members);
+    cluster.start_nodes(&members[1..]);
+    crate::eviction::evict(&cluster, members[0]).await;
+    wait_for_voters(&cluster, &members[1..]).await;
+    let (node, member) = cluster.add_coordinator();
+    cluster.start_nodes(&[node]);
+    wait_until("the order", async || {
+        (cluster.operator.add_coordinator(member.clone()).await).is_ok()
+    })
+    .await;
+    (cluster.wait_for_status(node, "the snapshot", |it| it.applied_index > 0)).await;
+}
+
+#[tokio::test]
 async fn restart_needs_no_absent_member_for_an_expired_round() {
     let mut setup = Setup::new(3, 0);
     let mut settings = setup.settings.clone();
