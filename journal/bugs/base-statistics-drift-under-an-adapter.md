@@ -14,8 +14,16 @@
 
 **Tests:** `python/tests/test_base_statistics.py`.
 
-## Open
+## A conversion to 16 bits and back
 
-After `.bfloat16().float()`, the base counts as another one, and keeps its trained statistics. `test_known_issue_a_base_that_was_narrowed_and_widened_gets_its_statistics_back` shows it.
+After a model tester's `.bfloat16().float()`, the base counted as another one, and kept its trained statistics.
 
 **Failed attempt** (a790c3b): the tolerance was that of the narrowest dtype that holds the sample. A model tester's lightly fine-tuned base then got the older one's statistics, and an accuracy of 0.55 instead of 0.99.
+
+**Fix:** The recorded sample is also compared after rounding it to bfloat16 and to float16. The tolerance stays, so one value that differs in its last 16-bit digit still shows another base.
+
+**Test:** `test_a_base_that_was_narrowed_and_widened_gets_its_statistics_back`.
+
+## Open
+
+A bank that calls `merge_adapter` and `unmerge_adapter` between the two conversions changes the base by a few last digits of the 16-bit dtype. The fine-tuned base above differs by as much, so the values cannot tell the two apart, and a refusal would end that valid program. The base counts as another one, and keeps its trained statistics. `test_known_issue_a_base_that_was_merged_while_narrowed_gets_its_statistics_back` shows it.

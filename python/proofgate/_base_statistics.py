@@ -11,6 +11,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from proofgate._precision import round_array
 from proofgate._sources import Source
 from proofgate._storage import is_meta_tensor, is_sharded
 
@@ -33,6 +34,7 @@ def reset_base_statistics(
     """Give the buffers in `base_names` their values of the first load, and list the changed ones.
 
     If the base has other parameters than then, the bank has loaded another, whose values count.
+    A conversion to 16 bits and back changes neither the base nor, for the list, a buffer.
     """
     names = {id(source.tensors[name]): name for name in source.buffer_names if name in base_names}
     buffers = [
@@ -50,12 +52,16 @@ def reset_base_statistics(
         previous_samples, values = records.get(key, ([], None))
         if previous_samples is not compared_samples:
             compared_samples = previous_samples
-            is_same_base = _are_samples_close(samples, previous_samples)
+            is_same_base = any(
+                _are_samples_close(samples, previous_samples, dtype_name)
+                for dtype_name in (None, "BF16", "F16")
+            )
         if values is None or not is_same_base or values.shape != buffer.shape:
             values = buffer.detach().to("cpu", copy=True)
         elif not (keep_statistics or buffer.allclose(values.to(buffer), 0, 0, equal_nan=True)):
+            if not _is_rounded_copy(buffer, values):
+                changed_names.append(names[id(buffer)])
             buffer.data.copy_(values)
-            changed_names.append(names[id(buffer)])
         records[key] = samples, values
     return changed_names
 
@@ -79,9 +85,22 @@ def _sample_parameters(source: Source, base_names: Collection[str]) -> list[_Sam
     return samples
 
 
-def _are_samples_close(samples: list[_Sample], previous_samples: list[_Sample]) -> bool:
-    return len(samples) == len(previous_samples) and all(
-        new.values.shape == old.values.shape
-        and np.allclose(new.values, old.values, 0, max(new.tolerance, old.tolerance))
-        for new, old in zip(samples, previous_samples, strict=True)
-    )
+def _is_rounded_copy(buffer: Any, values: Any) -> bool:
+    return any(buffer.equal(rounded.to(buffer)) for rounded in (values.bfloat16(), values.half()))
+
+
+def _are_samples_close(
+    samples: list[_Sample], previous_samples: list[_Sample], dtype_name: str | None
+) -> bool:
+    """Return whether `samples` can be `previous_samples`, after rounding to `dtype_name` if any."""
+
+    def is_close(new: _Sample, old: _Sample) -> bool:
+        if new.values.shape != old.values.shape:
+            return False
+        if dtype_name is None:
+            return np.allclose(new.values, old.values, 0, max(new.tolerance, old.tolerance))
+        # The epsilon of the dtype as a tolerance would also admit a fine-tuned base.
+        low, high = (round_array(old.values + sign * old.tolerance, dtype_name) for sign in (-1, 1))
+        return np.allclose(new.values, np.clip(new.values, low, high), 0, new.tolerance)
+
+    return len(samples) == len(previous_samples) and all(map(is_close, samples, previous_samples))

@@ -24,6 +24,12 @@ def change_statistics(network):
     return network.eval()
 
 
+def merge_and_unmerge_adapter(network):
+    nn.init.normal_(network.get_base_model()[0].lora_B["default"].weight, std=0.3)
+    network.merge_adapter()
+    network.unmerge_adapter()
+
+
 @pytest.fixture
 def model(tmp_path):
     adapter = peft.get_peft_model_state_dict(create_network())
@@ -77,16 +83,39 @@ def test_merging_into_a_unit_with_tiny_weights_is_no_other_base(tmp_path):
 
 
 @pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16])
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as another base")
-def test_known_issue_a_base_that_was_narrowed_and_widened_gets_its_statistics_back(model, dtype):
+@pytest.mark.parametrize("is_merged", [False, True])
+def test_a_base_that_was_narrowed_and_widened_gets_its_statistics_back(model, dtype, is_merged):
     model.load_into(network := create_network())
-    model.load_into(change_statistics(network).to(dtype).float())
+    expected = create_network().get_base_model()[1].running_mean
+    for _ in range(2):
+        if is_merged:
+            merge_and_unmerge_adapter(network)
+        change_statistics(network).to(dtype).float()
+        if is_merged:
+            merge_and_unmerge_adapter(network)
+        model.load_into(network)
+        assert network.get_base_model()[1].running_mean.equal(expected)
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16])
+def test_rounded_statistics_are_not_reported_as_trained(model, caplog, dtype):
+    model.load_into(network := create_network())
+    model.load_into(network.to(dtype).float())
+    assert not caplog.messages
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a fine-tuned base")
+def test_known_issue_a_base_that_was_merged_while_narrowed_gets_its_statistics_back(model):
+    model.load_into(network := create_network())
+    merge_and_unmerge_adapter(change_statistics(network).bfloat16())
+    model.load_into(network.float())
     expected = create_network().get_base_model()[1].running_mean
     assert network.get_base_model()[1].running_mean.equal(expected)
 
 
-def test_a_fine_tuned_base_with_bfloat16_values_keeps_its_statistics(model):
-    model.load_into(network := create_network().bfloat16().float())
+@pytest.mark.parametrize("first_dtype", [torch.float32, torch.bfloat16])
+def test_a_fine_tuned_base_with_bfloat16_values_keeps_its_statistics(model, first_dtype):
+    model.load_into(network := create_network().to(first_dtype).float())
     layers = change_statistics(network).get_base_model()
     layers[2].weight.data.copy_((1.01 * layers[2].weight).bfloat16())
     expected = layers[1].running_mean.clone()
