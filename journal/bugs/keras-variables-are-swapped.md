@@ -12,8 +12,21 @@
 
 **Cost:** Not measured.
 
+## Names that differ only by a number
+
+A model tester found two swaps that this check missed, since it removed every number.
+
+- `tower_1` and `tower_2` were created in the other order. A number is now removed only if the rest of the name is that of the layer's class, as in a generated name.
+- A layer of Keras 2 lists its frozen weights last, so freezing `dense_3` within a custom layer swapped it with `dense_4`. Two variables of one such layer, with one shape and one name but for the numbers, are now refused if their numbers descend on one side only, and only the second is frozen there.
+
+**Failed attempt** (9df503d): any frozen layer was refused if the order of the numbers showed that it had moved. That refused ordinary transfer learning, where a new `dense` follows a saved `dense_4`. Freezing moves nothing in Keras 3, nor between the layers of a model, so neither is checked now.
+
+**Rejected:** listing the variables in an order that freezing does not change. Stored models and `get_weights()` have the order of Keras.
+
+**Cost:** Under Keras 2, a partly frozen custom layer can be refused although it matches, if the two sides have created its sublayers of one shape in different orders. Its names and roles are those of a swap.
+
+**Tests:** `test_layers_with_explicit_numbers_in_another_order_are_refused_unless_skipped`, and `test_a_numbered_layer_that_freezing_has_moved_is_refused` with a stand-in for a layer of Keras 2.
+
 ## Open
 
-A layer of Keras 2 lists its frozen weights last. A model tester froze `dense_3` within a custom layer, and it was swapped with `dense_4`. `test_known_issue_a_numbered_layer_that_freezing_has_moved_is_refused` shows it.
-
-**Failed attempt** (9df503d): a frozen layer was refused if the order of the numbers showed that it had moved. That refused ordinary transfer learning, where a new `dense` follows a saved `dense_4`.
+Two unnamed sublayers of one shape that a custom layer or model creates in the other order have the same names, shapes and roles at each position as the right ones. The model has nothing that shows the swap. `test_known_issue_unnamed_layers_in_another_order_are_refused` shows it.

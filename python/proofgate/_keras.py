@@ -57,6 +57,30 @@ def _list_code_names(code: Any) -> Iterator[str]:
         yield from _list_code_names(constant)
 
 
+def list_explicit_names(model: Any) -> set[str]:
+    """Return the names of layers and variables that Keras has not generated from their class."""
+    names = set()
+    for owner in (*model._flatten_layers(), *model.weights):
+        class_names = {base.__name__.replace("_", "").lower() for base in type(owner).__mro__}
+        stem = re.sub(r"_\d+$|_", "", owner.name)
+        # Keras adds a prefix under `Bidirectional`, and Keras 2 for a private class.
+        if class_names.isdisjoint({stem, re.sub("^(forward|backward|private)", "", stem)}):
+            names.add(owner.name)
+    return names
+
+
+def list_reordered_variables(model: Any) -> list[list[Any]]:
+    """Return the variables of each layer that lists the frozen ones of its sublayers last.
+
+    Every layer of Keras 2 does, unless it is a model.
+    """
+    return [
+        layer.weights
+        for layer in model._flatten_layers()
+        if "_non_trainable_weights" in vars(layer) and not hasattr(layer, "predict_on_batch")
+    ]
+
+
 def list_wrapped_moments(model: Any) -> list[tuple[Any, Any]]:
     """Return each mean and variance in the state of a `FlaxLayer`. Keras only numbers them."""
     # The name of the class would not do: on the JAX backend, every layer has a base `JaxLayer`.

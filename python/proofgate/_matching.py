@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from proofgate import _native
 from proofgate._checkpoints import list_unsaved_names
+from proofgate._keras_order import check_frozen_order, check_name_order
 from proofgate._names import format_names, match_aliases, matches_pattern
 from proofgate._sources import Source, find_ties, identify_memory, list_positions
 from proofgate._storage import is_meta_tensor
@@ -80,8 +81,17 @@ class Matcher:
                 f"found {len(local_names)} tensors; expected {len(order)}, which leaves"
                 f" {format_names(unpaired)} without a counterpart"
             )
-        _check_order(local_names, order)
-        return dict(zip(local_names, order, strict=True))
+        matches = dict(zip(local_names, order, strict=True))
+        check_name_order(matches)
+        unskipped = {
+            local_name: name
+            for local_name, name in matches.items()
+            if not (matches_pattern(local_name, skip) and matches_pattern(name, skip))
+        }
+        if source.explicit_names:
+            check_name_order(unskipped, source.explicit_names)
+        check_frozen_order(source, unskipped, self.get_role)
+        return matches
 
     def list_unmatched_names(
         self, module: Any, source: Source, matches: dict[str, str], skip: Sequence[str]
@@ -215,19 +225,6 @@ def _select_paired_names(
 
 def _strip_sequential(name: str) -> str:
     return re.sub(r"^sequential(_\d+)?/", "", name)
-
-
-def _check_order(local_names: Sequence[str], names: Sequence[str]) -> None:
-    """Fail if both sides have the same names in another order, but for the numbers of Keras."""
-    local_keys, keys = (
-        [re.sub(r"_\d+(?=/|$)", "", name) for name in each] for each in (local_names, names)
-    )
-    if local_keys != keys and sorted(local_keys) == sorted(keys):
-        index = next(index for index, key in enumerate(keys) if key != local_keys[index])
-        raise InvalidTensorError(
-            f'tensor "{local_names[index]}" is at the position of "{names[index]}" in the model;'
-            " create the layers in the order of the initial model"
-        )
 
 
 def _list_own_base(source: Source, matches: Mapping[str, str]) -> set[str]:

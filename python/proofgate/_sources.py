@@ -14,6 +14,8 @@ from proofgate._extra_state import is_extra_state, list_extra_tensors
 from proofgate._keras import (
     classify_variables,
     is_keras_model,
+    list_explicit_names,
+    list_reordered_variables,
     list_wrapped_modules,
     list_wrapped_moments,
 )
@@ -44,6 +46,10 @@ class Source:
     frozen_names: set[str] = field(default_factory=set)
     constant_names: set[str] = field(default_factory=set)
     """The frozen Keras variables that code outside their layer may assign, such as a callback."""
+    explicit_names: set[str] = field(default_factory=set)
+    """The components of Keras names whose numbers do not depend on the process."""
+    reordered_names: list[list[str]] = field(default_factory=list)
+    """The groups of Keras variables whose order depends on which of them are frozen."""
     quantized_names: set[str] = field(default_factory=set)
     """The entries of quantized weights, which are neither loaded nor submitted."""
     offloaded: dict[str, OffloadedTensor] = field(default_factory=dict)
@@ -210,6 +216,11 @@ def _read_keras_model(model: Any) -> Source:
             source.parameter_names.add(name)
         if kind == "constant":
             source.constant_names.add(name)
+    source.explicit_names = list_explicit_names(model)
+    source.reordered_names = [
+        [names[id(variable)] for variable in variables if id(variable) in names]
+        for variables in list_reordered_variables(model)
+    ]
     for variables in list_wrapped_moments(model):
         mean, variance = (names.get(id(variable), "") for variable in variables)
         is_state = {mean, variance} <= source.buffer_names | source.parameter_names

@@ -125,26 +125,80 @@ def test_layers_in_another_order_are_refused(write_model):
         write_model(initial).load_into(network)
 
 
-class LegacySequential(keras.Sequential):
+class Towers(keras.layers.Layer):
+    """Computes the same function whether it creates its sublayers in the order 0, 1 or 1, 0."""
+
+    def __init__(self, names):
+        super().__init__(name="towers")
+        self.indices = tuple(names)
+        self.towers = [keras.layers.Dense(4, name=name) for name in names.values()]
+
+    def build(self, shape):
+        for tower in self.towers:
+            tower.build(shape)
+
+    def call(self, rows):
+        return self.towers[self.indices[0]](rows) - self.towers[self.indices[1]](rows)
+
+
+def test_layers_with_explicit_numbers_in_another_order_are_refused_unless_skipped(write_model):
+    model = write_model(create_model(Towers({0: "tower_1", 1: "tower_2"})))
+    network = create_model(Towers({1: "tower_2", 0: "tower_1"}))
+    with pytest.raises(proofgate.InvalidTensorError, match='tower_2/kernel" is at the position of'):
+        model.load_into(network)
+    model.load_into(network, skip="*/tower_?/*")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="all names and shapes match")
+def test_known_issue_unnamed_layers_in_another_order_are_refused(write_model):
+    model = write_model(create_model(Towers({0: None, 1: None})))
+    with pytest.raises(proofgate.InvalidTensorError):
+        model.load_into(create_model(Towers({1: None, 0: None})))
+
+
+class LegacyTowers(Towers):
     """Lists its frozen weights last, as a layer of Keras 2 does."""
+
+    def __init__(self, names):
+        super().__init__(names)
+        self._non_trainable_weights = ()
 
     @property
     def weights(self):
         return sorted(super().weights, key=lambda variable: not variable.trainable)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="numbers do not identify a layer"
-)
-def test_known_issue_a_numbered_layer_that_freezing_has_moved_is_refused(write_model):
-    initial, network = (
-        LegacySequential([keras.Input((4,)), *(keras.layers.Dense(4, name=it) for it in names)])
-        for names in (["dense", "dense_1"], ["dense_9", "dense_10"])
-    )
-    (model := write_model(initial)).load_into(network)
-    network.layers[0].trainable = False
-    with pytest.raises(proofgate.InvalidTensorError):
+def create_frozen_towers(names, frozen_indices, layer_class=LegacyTowers):
+    network = create_model(layer := layer_class(dict(enumerate(names))))
+    for index in frozen_indices:
+        layer.towers[index].trainable = False
+    return network
+
+
+@pytest.mark.parametrize("initial_indices", [[], [0], [1], [0, 1]], ids=str)
+@pytest.mark.parametrize("own_indices", [[], [0], [1], [0, 1]], ids=str)
+def test_a_numbered_layer_that_freezing_has_moved_is_refused(
+    write_model, initial_indices, own_indices
+):
+    model = write_model(initial := create_frozen_towers(["dense", "dense_1"], initial_indices))
+    network = create_frozen_towers(["dense_9", "dense_10"], own_indices)
+    if (initial_indices == [0]) != (own_indices == [0]):
+        with pytest.raises(proofgate.InvalidTensorError, match="freeze the same"):
+            model.load_into(network)
+    else:
         model.load_into(network)
+        assert network(ROWS).equal(initial(ROWS))
+
+
+@pytest.mark.parametrize(
+    ("layer_class", "frozen_indices"),
+    [(Towers, [0]), (Towers, [1]), (LegacyTowers, []), (LegacyTowers, [0, 1])],
+)
+def test_numbers_may_differ_where_freezing_moves_no_layer(write_model, layer_class, frozen_indices):
+    initial = create_frozen_towers(["dense_4", "dense"], frozen_indices, layer_class)
+    network = create_frozen_towers(["dense", "dense_1"], frozen_indices, layer_class)
+    write_model(initial).load_into(network)
+    assert network(ROWS).equal(initial(ROWS))
 
 
 def test_numbered_layers_may_be_created_in_another_order(write_model):
