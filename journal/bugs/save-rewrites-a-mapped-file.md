@@ -17,3 +17,5 @@
 A file that the process has open for writing is written in place, so a model tester's `np.memmap` in mode `r+` changed. `test_known_issue_saving_does_not_change_a_writable_mapping` shows it.
 
 **Failed attempt** (cd4d4a6): every mapped file was replaced. Another model tester's open temporary file then kept the first round's model, because tensors from `load_file` still mapped it.
+
+**Rejected:** replacing the file only under a shared, writable mapping. An `np.memmap` and an open temporary file under `torch.from_file(shared=True)` each show one such mapping and one writable descriptor, and the second needs the write in place. A refusal would end that program too. Release 0.3 writes in place in both.
