@@ -116,6 +116,27 @@ def test_the_functions_that_have_embedded_a_normalization_are_traced_again(write
     assert network.predict_function is None
 
 
+def train_with_zero_scale(write_model, scale_name):
+    """Return the weights of a float8 network that has trained a model whose `scale_name` is 0."""
+    initial, network = (create_model(keras.layers.Dense(4, "relu")) for _ in range(2))
+    for each in (initial, network):
+        each.layers[0].quantize("float8")
+    getattr(initial.layers[0], scale_name).assign(0)
+    write_model(initial).load_into(network)
+    network.compile("sgd", "mse")
+    network.train_on_batch(np.zeros_like(ROWS), ROWS[:, :1])
+    return np.concatenate([array.ravel() for array in network.get_weights()])
+
+
+def test_a_float8_gradient_scale_of_zero_does_not_make_training_diverge(write_model):
+    assert np.isfinite(train_with_zero_scale(write_model, "outputs_grad_scale")).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="scales are rounded like weights")
+def test_known_issue_a_float8_input_scale_of_zero_does_not_make_training_diverge(write_model):
+    assert np.isfinite(train_with_zero_scale(write_model, "inputs_scale")).all()
+
+
 def test_layers_in_another_order_are_refused(write_model):
     initial, network = (
         create_model(*(keras.layers.Dense(4, name=name) for name in names))

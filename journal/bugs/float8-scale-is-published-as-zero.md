@@ -1,0 +1,21 @@
+# The scale of a Keras float8 layer was published as 0
+
+**Found by:** a model tester's lead, that a published float8 model predicted up to 0.2 away from its only bank's.
+
+**The lead** is float8's own rounding under slightly different scales. With the bank's scales, the predictions differed by at most 0.004.
+
+**Symptom:** With a ReLU in the layer, the bank's training gave NaN in round 2, and `submit` refused it.
+
+**Cause:** Keras marks the scales as trainable, so they are quantized like weights. `outputs_grad_scale` was 1.4e-6, below the step of 3e-5, and was published as 0. The layer divides each gradient by it.
+
+**Fix:** `load_into` leaves the module's own `outputs_grad_scale` in place of a 0. No prediction depends on it, and each step computes it anew. The same program then trained for 7 of 7 rounds.
+
+**Cost:** None for other models.
+
+**Test:** `test_a_float8_gradient_scale_of_zero_does_not_make_training_diverge` in `python/tests/test_keras.py`.
+
+## Open
+
+With inputs below 0.001, `inputs_scale` was published as 0 too, and the model predicted NaN. Predictions depend on that scale, so a module cannot keep its own. `test_known_issue_a_float8_input_scale_of_zero_does_not_make_training_diverge` shows it. A Flower client loads its arrays itself, and gets every 0.
+
+**Rejected:** excluding the scales by default. They would stay 1, and the published model would silently clip every input above 448.
