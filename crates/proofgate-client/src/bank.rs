@@ -30,6 +30,7 @@ use crate::{
     run_blocking, run_computation,
     storage::{SavedSubmission, Store},
     submission::{BodySource, Outgoing},
+    timing::measure_running_time,
     upload_record::UploadRecord,
 };
 
@@ -264,10 +265,10 @@ impl Bank {
         }
         let model = round.announcement.statement.base.model.hash;
         let weights = fingerprint.weights_digest;
-        let (bank, announcement, start) =
-            (self.clone(), round.announcement.clone(), Instant::now());
-        let proven =
-            run_computation(move || bank.prove_update(&announcement.statement, update)).await?;
+        let (bank, announcement) = (self.clone(), round.announcement.clone());
+        let prove = run_computation(move || bank.prove_update(&announcement.statement, update));
+        let (proven, proving_time) = measure_running_time(prove).await;
+        let proven = proven?;
         let header = proven.submission.header.clone();
         let submission = header.statement.compute_digest();
         let save = move |store: &Store| {
@@ -277,10 +278,11 @@ impl Bank {
             store.save_update_digests(submission, fingerprint.digests)?;
             store.save_submission(proven)
         };
-        let saved = self.access_store(save).await?;
+        let (saved, saving_time) = measure_running_time(self.access_store(save)).await;
+        let saved = saved?;
         let is_resumed = saved.submission.header != header;
         Ok(PreparedSubmission {
-            preparation_time: Some(start.elapsed()),
+            preparation_time: Some(proving_time + saving_time),
             ..self.to_prepared(saved, is_resumed)
         })
     }

@@ -4,6 +4,7 @@ use std::{fs, path::Path, time::Duration};
 
 use proofgate_core::timeouts::{RECONNECT_ROUND_TRIP_COUNT, STALL_TIMEOUT, compute_outage_margin};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout};
 
 const FILE_NAME: &str = "timings.json";
 /// The slowest of this many submissions is the estimate.
@@ -23,6 +24,20 @@ pub(crate) struct Sample {
     pub preparation: Option<Duration>,
     /// The time for the whole body at the measured rate, whether or not the upload was completed.
     pub upload: Option<Duration>,
+}
+
+/// Returns the result of `work` and its duration, in which a suspension of the process counts as
+/// [`STALL_TIMEOUT`] at most.
+pub(crate) async fn measure_running_time<T>(work: impl Future<Output = T>) -> (T, Duration) {
+    let (mut work, mut running_time) = (Box::pin(work), Duration::ZERO);
+    loop {
+        let start = Instant::now();
+        let result = timeout(STALL_TIMEOUT / 4, &mut work).await;
+        running_time += start.elapsed().min(STALL_TIMEOUT);
+        if let Ok(result) = result {
+            return (result, running_time);
+        }
+    }
 }
 
 /// What is known of a bank's link besides its earlier uploads.
@@ -142,6 +157,33 @@ mod tests {
         }
         assert_eq!(record(BODY_LENGTH, 2, None), 6.0 + 250.0);
         assert_eq!(record(BODY_LENGTH, 2, Some(4)), 3.0 + 5.0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn running_time_includes_slow_work_and_excludes_a_suspension() {
+        let duration = Duration::from_secs(14);
+        let ((), running_time) = measure_running_time(tokio::time::sleep(duration)).await;
+        assert_eq!(running_time, duration);
+        let ((), running_time) = measure_running_time(tokio::time::advance(duration)).await;
+        assert_eq!(running_time, STALL_TIMEOUT);
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: one stalled write leaves no time to train")]
+    async fn known_issue_one_stalled_write_leaves_time_to_train() {
+        let mut timings = Timings(Vec::new());
+        for seconds in [1, 1, 14] {
+            let write = tokio::time::sleep(Duration::from_secs(seconds));
+            timings.0.push(Sample {
+                body_length: BODY_LENGTH,
+                preparation: Some(measure_running_time(write).await.1),
+                upload: Some(Duration::ZERO),
+            });
+        }
+        assert!(
+            compute_lead_s(&timings, 20, LINK) < 20.0,
+            "known issue: one stalled write leaves no time to train"
+        );
     }
 
     #[test]
