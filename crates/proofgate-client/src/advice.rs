@@ -40,6 +40,9 @@ impl Session {
 
     /// Saves, in the background, what the preparation and the uploads of `prepared` have measured.
     pub(crate) fn record_timing(&self, prepared: &PreparedSubmission) {
+        if prepared.outgoing.record.lock().is_shared {
+            return;
+        }
         let body_length = prepared.body_length;
         let sample = Sample {
             body_length,

@@ -50,6 +50,7 @@ mod timing;
 mod update;
 mod upload;
 mod upload_flow;
+mod upload_lock;
 mod upload_record;
 mod upload_targets;
 

@@ -22,6 +22,7 @@ use crate::{
     failover::{SHORT_POLL, Schedule, compute_backoff},
     run_blocking, storage,
     upload::UploadHistory,
+    upload_lock::UploadLock,
     upload_record::UploadRecord,
 };
 
@@ -360,6 +361,45 @@ impl Session {
             tokio::time::sleep(compute_backoff(failure_count)).await;
         }
         history.attempt_count += 1;
+        let Some(lock) = Box::pin(self.acquire_upload_lock(outgoing, history)).await else {
+            return Ok(false);
+        };
+        tokio::select! {
+            biased;
+            result = self.load_and_upload_body(outgoing, targets, duration, history) => result,
+            never = lock.write_heartbeats() => match never {},
+        }
+    }
+
+    /// Returns `None` after it has waited for the upload of another process, which may have stored the body.
+    async fn acquire_upload_lock(
+        &self,
+        outgoing: &Outgoing,
+        history: &UploadHistory,
+    ) -> Option<UploadLock> {
+        if matches!(outgoing.body, BodySource::Memory(_)) || outgoing.record.lock().is_lock_stale {
+            return Some(UploadLock::default());
+        }
+        if let Ok(lock) = UploadLock::try_acquire(self.get_directory()).await {
+            return Some(lock);
+        }
+        outgoing.record.lock().is_shared = true;
+        history.may_poll.send_replace(true);
+        self.record_cause("another process of this bank is uploading the body".into());
+        let is_released = UploadLock::wait_for_release(self.get_directory()).await;
+        let mut record = outgoing.record.lock();
+        record.is_lock_stale = !is_released;
+        record.load_holders();
+        (!is_released).then(UploadLock::default)
+    }
+
+    async fn load_and_upload_body(
+        &self,
+        outgoing: &Outgoing,
+        targets: &[Endpoint],
+        duration: Duration,
+        history: &mut UploadHistory,
+    ) -> Result<bool, Error> {
         let body = match outgoing.body.clone().load_bytes().await {
             // No node may have asked for the first upload, and the file of an ended round is removed.
             Err(_) if history.attempt_count == 1 => return Ok(false),

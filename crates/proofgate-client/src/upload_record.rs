@@ -40,6 +40,10 @@ pub(crate) struct UploadRecord {
     longest_silence: Duration,
     /// The number of times that an upload has called a further node because its path was too slow.
     pub slow_path_count: u32,
+    /// Whether another process was uploading, so that this one has not measured the link.
+    pub is_shared: bool,
+    /// Whether that process has stopped its heartbeats while it had the lock.
+    pub is_lock_stale: bool,
 }
 
 impl UploadRecord {

@@ -1,0 +1,15 @@
+# The ranks of one bank ended each other's upload
+
+**Found by:** a model tester.
+
+**Symptom:** Eight processes with one state directory submitted 2,000,000 weights over 4 Mbit/s, 31 s before the deadline. They sent 22 MB for a body of 4.6 MB, and the bank got `body_missing`.
+
+**Cause:** Every process uploaded the one saved submission, and a node ends an upload when another call for the same body arrives.
+
+**Fix:** A process that uploads a body of over 256 KiB holds `upload.lock`. The others send the header, poll for the outcome, and resume the upload if it is still needed once the lock is free. They record no timings. The eight processes now send 5.3 MB, and get the receipt after 13 s.
+
+**Rejected:** a plain lock, with which one suspended process would block all. The holder writes a heartbeat, and the others stop waiting after 2 s without one.
+
+**Cost:** One file lock per upload, and a write of 8 bytes every 200 ms. With a suspended holder, or on a file system that does not share locks and writes promptly, all other processes upload at once, as before.
+
+**Tests:** `a_process_uploads_only_after_the_upload_of_another_has_ended`, `an_upload_holds_the_lock_and_writes_heartbeats` and `a_suspended_process_does_not_block_the_upload_of_another` in the client's `bank.rs`.
