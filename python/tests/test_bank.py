@@ -40,6 +40,16 @@ def test_a_receipt_survives_a_restart_and_passes_the_audit(create_cluster, join_
     subprocess.run(audit, cwd=cluster.directory, check=True)
 
 
+def test_an_abort_is_reported_after_a_restart(create_cluster, join_round, caplog):
+    cluster = create_cluster(WEIGHTS, bank_count=2, min_participants=2)
+    training_round = join_round(cluster, other := cluster.open_bank(2))
+    cluster.open_bank(1).await_next_round().submit(WEIGHTS)
+    reason = training_round.await_end().abort_reason
+    join_round(cluster, other)
+    assert cluster.open_bank(1).await_next_round().number == 2
+    assert caplog.messages == [f"round 1 was aborted: {reason}"]
+
+
 def test_an_abort_is_reported_and_a_late_bank_is_refused(create_cluster, caplog):
     cluster = create_cluster(WEIGHTS, bank_count=2, min_participants=2)
     bank, late_bank = cluster.open_bank(1), cluster.open_bank(2)

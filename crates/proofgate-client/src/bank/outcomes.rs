@@ -8,7 +8,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use proofgate_core::{Digest, Header, Outcome, Refusal, Statement};
+use proofgate_core::{Digest, Header, Outcome, Refusal, RoundResult, Statement};
 use proofgate_model::Model;
 use tokio::time::{sleep, timeout};
 
@@ -228,7 +228,12 @@ impl Bank {
             let deadline = joined
                 .filter(|(joined, _)| *joined == round)
                 .map(|(_, deadline)| deadline);
-            self.await_end(round, deadline).await?;
+            let certificate = self.await_end(round, deadline).await?.certificate;
+            // The caller has no `Round` from which to learn the end of an earlier process's submission.
+            if let (None, RoundResult::Aborted(reason)) = (deadline, &certificate.statement.result)
+            {
+                tracing::warn!("round {round} was aborted: {reason}");
+            }
         }
         // Without the saved end of the round, a restarted process could join it again.
         self.0.session.save_chain().await?;
