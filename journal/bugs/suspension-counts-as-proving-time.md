@@ -6,9 +6,9 @@
 
 **Cause:** The advice uses the slowest of the last three preparations, which were timed by the clock alone.
 
-**Fix:** The time is added up in steps of 250 ms, and a late step counts as 1 s at most, as for uploads.
+**Fix:** The time is added up in steps of 250 ms, and a late step counts as 1 s at most, as for uploads. The rate of downloads had the same mistake, and is measured in the same way.
 
-**Cost:** A timer every 250 ms while the bank proves and saves.
+**Cost:** A timer every 250 ms while the bank downloads, proves and saves.
 
 **Test:** `timing::tests::running_time_includes_slow_work_and_excludes_a_suspension`.
 

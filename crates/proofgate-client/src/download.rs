@@ -8,11 +8,11 @@ use proofgate_dataplane::blob::{BLOB_CHUNK_BYTES, BlobDownload, OpeningStream};
 use proofgate_model::Model;
 use proofgate_proto::bank::MAX_INLINE_MODEL_BYTES;
 use proofgate_transport::Endpoint;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Error, Session, failover::compute_backoff, run_blocking, run_computation,
-    session::sleep_while_running, storage::replace_file,
+    session::sleep_while_running, storage::replace_file, timing::measure_running_time,
 };
 
 /// Once a majority of coordinators lacks a blob, another source has this long to deliver its next chunk.
@@ -113,15 +113,16 @@ impl Session {
         opening: Option<OpeningStream>,
     ) -> Result<(), Error> {
         let count_received_bytes = || self.0.client.get_byte_counts().1;
-        let (start, initial_bytes) = (Instant::now(), count_received_bytes());
-        tokio::select! {
+        let initial_bytes = count_received_bytes();
+        let fetch = Box::pin(self.fetch_chunks(download, sources.to_vec(), blob, opening));
+        let running_time = tokio::select! {
             biased;
-            result = Box::pin(self.fetch_chunks(download, sources.to_vec(), blob, opening)) => result?,
+            (result, running_time) = measure_running_time(fetch) => result.map(|()| running_time)?,
             error = self.wait_for_stall(download, blob) => return Err(error),
-        }
+        };
         let received_bytes = count_received_bytes() - initial_bytes;
         if received_bytes >= MIN_MEASURED_BYTES {
-            let rate = received_bytes as f64 / start.elapsed().as_secs_f64();
+            let rate = received_bytes as f64 / running_time.as_secs_f64();
             *self.0.download_rate.lock() = Some(rate);
         }
         Ok(())
