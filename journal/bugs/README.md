@@ -12,6 +12,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Congested links refuse banks](congested-links-refuse-banks.md)
 - [An eviction counted empty disks as witnesses, and dropped a confirmed order](eviction-counts-empty-disks.md)
 - [After an eviction, a refused submission became `late`](false-late-after-eviction.md)
+- [The scale of a Keras float8 layer was published as 0](float8-scale-is-published-as-zero.md)
 - [Keras variables with equal shapes were swapped](keras-variables-are-swapped.md)
 - [A replacement under a lying leader lost the last rounds, or a confirmed order](last-rounds-at-replaced-member.md)
 - [A bank that had lost its saved submission got `commitment_conflict`](lost-submission-conflicts.md)
@@ -44,6 +45,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [An unquoted comma made `set-sizes` sign a wrong size](sizes-with-unquoted-commas.md)
 - [Starting node needs a majority](starting-node-needs-a-majority.md)
 - [With half of the coordinators lost, the survivors gave out no model](survivors-gave-out-no-model.md)
+- [A suspension counted as proving time](suspension-counts-as-proving-time.md)
 - [Timers run during outages](timers-run-during-outages.md)
 - [An upgrade cannot judge what a liar has logged before it](upgrade-trusts-the-log-of-a-liar.md)
 - [A bank that only waited for upload memory paused the body window](waiting-bank-pauses-body-window.md)
@@ -51,6 +53,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 
 ## Fixed
 
+- [An aborted round has no certificate yet](aborted-round-has-no-certificate-yet.md)
 - [A round that an eviction aborted at its opening had no announcement](aborted-round-without-announcement.md)
 - [PEFT adapters with trained biases were refused](adapter-with-trained-biases-refused.md)
 - [An adapter with a name was refused, and a 16-bit client could be missed](adapters-and-16-bit-clients-unrecognized.md)
@@ -117,6 +120,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A disk that was full for a moment ended the bank's loop](full-disk-ends-loop.md)
 - [The history had gaps, and ended early](history-gaps.md)
 - [A hung disk accumulates writes](hung-disk-accumulates-writes.md)
+- [A holder with hung reads got the timeout of a thin link](hung-holder-gets-the-thin-link-timeout.md)
 - [A hung disk of one ingest node paused the body window](hung-ingest-disk-pauses-body-window.md)
 - [Hung ingest disks get banks refused](hung-ingest-disks-refuse-banks.md)
 - [Hung leader disk](hung-leader-disk.md)
@@ -143,11 +147,14 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Tensors of a module were left out of the model, or got the wrong role](module-state-is-left-out.md)
 - [Idle connections to the monitoring port used up a node's files](monitor-connections-use-all-files.md)
 - [A column that all banks began to fill ruined the model](new-column-ruins-the-model.md)
+- [A member with a new disk admitted an evicted coordinator](new-disk-admits-an-evicted-coordinator.md)
 - [A coordinator with an old or empty data directory and a full disk exited at each start](new-log-on-a-full-disk.md)
 - [A bank that started at an evicted coordinator stayed there](new-session-at-evicted-coordinator.md)
+- [A newcomer refused the state of an eviction, and accused the honest leader](newcomer-refuses-the-state-of-an-eviction.md)
 - [A coordinator that started without a majority never raised `no_leader`](no-alarm-after-a-start-without-majority.md)
 - [No successor with one member down](no-successor-with-one-member-down.md)
 - [A request for an expired blob timed out while a node was down](not-found-was-never-final.md)
+- [A volume that had missed an eviction was not read, even as the only copy](old-volume-was-not-read.md)
 - [One bank's three headers counted as a shared outage](one-bank-counts-as-three.md)
 - [One bank with 30% of the weight set the running statistics](one-heavy-bank-sets-the-statistics.md)
 - [`operator log` omitted refusals, and showed a failed abort as done](operator-log-was-not-true.md)
@@ -166,6 +173,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A syntax error on the `proxy` line printed the password](proxy-password-in-error.md)
 - [A quarter of the banks made the step 6.25 times as long](quarter-of-the-banks-sets-the-step-gain.md)
 - [Raising `class_floor` made every export invalid](raised-class-floor-invalidates-exports.md)
+- [The ranks of one bank ended each other's upload](ranks-preempt-each-others-upload.md)
 - [A rare feature lost its variance if its owner skipped rounds](rare-feature-decays-without-its-owner.md)
 - [A read error deleted a saved submission](read-error-deletes-submission.md)
 - [Readers of stored models each loaded a copy](readers-load-copies-of-models.md)
@@ -191,6 +199,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A replayed tick counts as recent](replayed-tick-counts-as-recent.md)
 - [An honest bank was refused after every operator's abort](resend-refused-after-unsealed-abort.md)
 - [After a restart, a logged fold could count as abandoned](restart-deletes-a-logged-fold.md)
+- [A restarted bank was not told that its receipt was void](restarted-bank-misses-an-abort.md)
 - [A node that restarted at once made its banks upload from the start](restarted-node-discards-uploads.md)
 - [A restore dropped a model that awaited the end of a round](restore-drops-ordered-model.md)
 - [Banks sent their updates again in a restored cluster](restore-resends-updates.md)
@@ -254,7 +263,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A hacked coordinator could fill the others' memory and disks with log entries](unbounded-raft-log.md)
 - [An undecided body is never uploaded again](undecided-body-is-never-uploaded-again.md)
 - [Folds that no majority stored filled the other disks](unlogged-folds-fill-the-disk.md)
-- [A holder with hung reads got the timeout of a thin link](hung-holder-gets-the-thin-link-timeout.md)
 - [Unreachable leader keeps leading](unreachable-leader-keeps-leading.md)
 - [Unread uploads took gigabytes outside `upload_memory_mib`](unread-upload-fills-memory.md)
 - [One unreadable body of an ended round kept its node from taking uploads](unreadable-body-drains-its-node.md)

@@ -7,7 +7,8 @@ use std::{
 
 use bytes::Bytes;
 use proofgate_core::{
-    Announcement, BlobRef, Certificate, Endorsed, ModelState, Refusal, Submission,
+    Announcement, BlobRef, Certificate, Endorsed, ModelState, Refusal, Submission, state::Phase,
+    timeouts::POLL_DURATION,
 };
 use proofgate_proto::bank::{
     AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, MAX_WAIT_MS, RoundEnd, RoundInfo,
@@ -38,6 +39,31 @@ impl Session {
     /// Returns the current round and the latest certificate, verified and never older than before.
     pub async fn get_round(&self) -> Result<RoundInfo, Error> {
         self.poll_round(0, Schedule::IMMEDIATE).await
+    }
+
+    /// Like [`Self::get_round`], but first awaits the certificate of `round` if that may be aborted.
+    /// The status shows an abort before a majority has signed it.
+    pub(crate) async fn get_round_after_abort(
+        &self,
+        round: Option<u64>,
+    ) -> Result<RoundInfo, Error> {
+        let info = self.get_round().await?;
+        let next_round = (info.latest_certificate.as_ref()).map_or(1, |it| it.statement.round + 1);
+        let wait = match info.current.as_ref().map(|current| current.phase) {
+            _ if round != Some(next_round) => return Ok(info),
+            Some(Phase::Aborted) => self.0.timeouts.request,
+            // A round that is aborted before its announcement is signed looks like no round.
+            None => self.0.timeouts.request.min(POLL_DURATION),
+            Some(_) => return Ok(info),
+        };
+        let certificate = Box::pin(self.await_certificate(next_round, None, None));
+        match tokio::time::timeout(wait, certificate).await {
+            Ok(certified) => {
+                certified?;
+                self.get_round().await
+            }
+            Err(_) => Ok(info),
+        }
     }
 
     /// Waits until a round numbered at least `min_round` is in progress, in any phase.
@@ -338,7 +364,7 @@ impl Session {
         };
         let info = tokio::select! {
             biased;
-            info = self.get_round() => info?,
+            info = self.get_round_after_abort(round) => info?,
             Some(ended) = Box::pin(read_certified) => {
                 return Ok((ended.certificate.statement.state, ended.sources));
             }

@@ -41,7 +41,7 @@ impl Session {
         round: Option<u64>,
         include_proofs: bool,
     ) -> Result<AuditBundle, Error> {
-        let sources = self.get_round().await?.sources;
+        let sources = self.get_round_after_abort(round).await?.sources;
         let ended_round = self.get_ended_round();
         let round = round.unwrap_or(ended_round);
         if !(1..=ended_round).contains(&round) {

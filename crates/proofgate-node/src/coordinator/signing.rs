@@ -398,12 +398,7 @@ impl LocalSigner {
             self.report_denial(denial);
         }
         for (subject, _) in &output.signatures {
-            match (subject, get_failpoint_name(*subject)) {
-                (Subject::Announcement(_) | Subject::Committee(_) | Subject::Batch(..), name) => {
-                    failpoint::wait_while_armed(name).await
-                }
-                (_, name) => _ = failpoint::trigger(name),
-            }
+            failpoint::wait_while_armed(get_failpoint_name(*subject)).await;
         }
         Ok(output.signatures)
     }

@@ -1,8 +1,8 @@
-//! A signer that has signed the model, and misses the vote on an abort.
+//! Aborts whose certificate waits for a signer.
 
 use std::time::Duration;
 
-use proofgate_core::state::Operation;
+use proofgate_core::state::{Operation, Phase};
 use tokio::time::timeout;
 
 use crate::support::{Cluster, Setup, run_with_timeout};
@@ -52,4 +52,45 @@ async fn known_issue_abort_is_certified_with_a_signer_that_missed_the_vote() {
     };
     let result = run_with_timeout("the abort", race).await;
     (result.expect("known issue: the aborted round has no certificate")).unwrap();
+}
+
+#[tokio::test]
+async fn reads_of_an_aborted_round_await_its_certificate() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    let round = cluster.open_round().await;
+    let coordinators = cluster.list_leader_first().await;
+    for &node in &coordinators {
+        cluster.arm_failpoint(node, "sign_abort", "fail");
+    }
+    let abort = cluster.operator.operate(Operation::Abort {
+        round: round.number,
+        reason: "test".into(),
+    });
+    let read = async {
+        round.wait_for_phase(Phase::Aborted).await;
+        let session = cluster.get_session(1);
+        let release_signers = async {
+            // This call follows the first calls of both reads.
+            let info = session.get_round().await.unwrap();
+            assert!(info.latest_certificate.is_none());
+            for &node in &coordinators {
+                cluster.disarm_failpoint(node, "sign_abort");
+            }
+        };
+        tokio::join!(
+            session.fetch_audit_bundle(Some(round.number), false),
+            session.get_model_state(Some(round.number)),
+            release_signers,
+        )
+    };
+    let both = Box::pin(async { tokio::join!(abort, read) });
+    let (aborted, (bundle, model_state, ())) = run_with_timeout("the abort", both).await;
+    aborted.unwrap();
+    let (bundle, (state, _)) = (bundle.unwrap(), model_state.unwrap());
+    let certificate = &bundle.certificates.last().unwrap().statement;
+    assert_eq!(
+        (certificate.round, certificate.state),
+        (round.number, state)
+    );
+    assert!(certificate.get_publication().is_none());
 }
