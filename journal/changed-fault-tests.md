@@ -171,3 +171,12 @@ A model reviewer that had written none of these changes read the removed lines o
 | The other files | As strict: new fields, and stopped round time |
 
 This reviewer's own changes only add checks, and have had no independent check.
+
+The same reviewer read the others' changes up to `dcc420f`:
+
+| Test | Verdict |
+|---|---|
+| `snapshot_archives_no_round_without_a_signed_announcement` | As strict on its subject: the same forged snapshot is refused, and a second one. Its control now pins both sides of **a weaker check**, [two missing rounds per eviction](bugs/newcomer-refuses-the-state-of-an-eviction.md) instead of one |
+| `folding.rs`, the known issue of a hung holder | Deleted. It tested the scheduler's timeout, and the fix is at the holder, with a fault test |
+| `hostile_load.rs`, `client/failover.rs` | As strict, with a further test each |
+| `test_base_statistics.py`, `test_keras.py` | Stricter: two known issues are plain tests, with more cases |

@@ -59,7 +59,7 @@ The attacker knows the others' statistics and the test rows, and picks the worst
 A layer leaves `r * v + (1 - r) * s` of the model's variance `v`, and no tensor states `r`. A bank with `s = 0` and one with a small `s` and a slightly smaller `r` send the same values, unless another
 channel of the layer falls further. So "one bank has a feature that the others lack" and "one bank has a wrong unit for a feature of small variance" can be the same input, and every rule fails on one of them.
 The middle column refuses both, and loses .08 with honest banks. A table of momenta separates them for the momenta that it lists, and was the cause of two bugs. Only a retention that the framework states could
-separate them for all, and a file of tensors has none.
+separate them for all, and a file of tensors has none. `known_issue_wrong_unit_of_the_smallest_variance_of_a_layer_is_omitted` shows it.
 
 ### One honest bank that is far from the others
 
