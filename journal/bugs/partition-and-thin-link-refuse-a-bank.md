@@ -26,7 +26,7 @@ Four mechanisms missed it:
 A model tester showed that it also missed nodes that die, pause or restart: with both holders lost at 85% of a body, a bank with 4.4 Mbit/s was refused in 6 of 6 runs.
 
 **Fix.** The leader remembers which nodes have received a part of each missing body. If one of them is slow, left out, drained, down or restarted after the deadline, that body's window is twice as long.
-With over half of the needed rate the upload finishes in that time, and with less its bank moves.
+With over half of the needed rate the upload finishes in that time, and with less its bank moves. At 68d5ea9, the seed passed in 3 of 3 runs.
 
 **Rejected.**
 
