@@ -432,6 +432,13 @@ def test_constants_that_fit_16_bits_are_submitted_as_they_are(write_model, value
     assert model._encode_trained({"weight": values.astype("f4")})[0][1] == "F32"
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three values can be constants")
+def test_known_issue_a_16_bit_flower_client_with_three_values_is_recognized(write_model):
+    model = write_model({"weight": np.array([0.1, 0.2, 0.3], "f4")})
+    weight = (torch.tensor(model["weight"]).bfloat16() + 1).float().numpy()
+    assert model._encode_trained({"weight": weight})[0][1] == "BF16"
+
+
 def test_a_list_with_a_layer_normalization_without_an_offset_is_accepted(write_model):
     network = nn.Sequential(nn.Linear(2, 4), nn.LayerNorm(4, bias=False), nn.Linear(4, 1))
     model = write_model([tensor.numpy() for tensor in network.state_dict().values()])

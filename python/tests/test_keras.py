@@ -258,6 +258,17 @@ def test_the_variance_of_a_wrapped_jax_module_is_a_variance(write_model, shape, 
         write_model(network)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only mean and var are paired")
+def test_known_issue_the_variance_of_a_wrapped_haiku_module_is_a_variance(write_model):
+    network = create_model(layer := JaxLayer())
+    moments = layer.state.pop("batch_stats")["BatchNorm_0"]
+    for key, variable in moments.items():
+        layer.state[f"batch_norm/~/{key}_ema"] = {"average": variable}
+    moments["var"].assign(np.full(4, -1.0))
+    with pytest.raises(proofgate.InvalidTensorError, match="variance"):
+        write_model(network)
+
+
 @pytest.mark.parametrize(("is_trainable", "role"), [(True, "statistic"), (False, "frozen")])
 def test_the_state_of_a_wrapped_jax_module_keeps_its_paths(write_model, is_trainable, role):
     model = write_model(create_model(layer := JaxLayer(trainable=is_trainable)))
@@ -329,6 +340,16 @@ def test_a_frozen_variable_that_a_callback_assigns_is_refused_unless_skipped(wri
     model.load_into(network, skip="*/factor")
     np.testing.assert_equal(layer.factor.numpy(), expected)
     assert len(encode_weights()) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the module is unknown")
+def test_known_issue_a_changed_frozen_variable_is_refused_without_load_into(write_model):
+    network = create_model(layer := Projection((4,), "factor", is_parameter=False))
+    model = write_model(network)
+    network.set_weights(list(model.values()))
+    increment_variable(layer.factor)
+    with pytest.raises(proofgate.InvalidTensorError):
+        model._encode_trained(network.get_weights())
 
 
 def test_a_running_variable_that_a_callback_assigns_is_submitted(write_model):

@@ -275,6 +275,24 @@ fn known_issue_wrong_mean_of_one_bank_in_five_is_omitted() {
     );
 }
 
+#[test]
+#[should_panic(expected = "known issue: two diverged banks of ten set the variance")]
+fn known_issue_two_diverged_banks_of_ten_are_omitted() {
+    let compute_variance = |diverged_count| {
+        let outcomes = train_rounds(LAYERS[0], [10, 1], |round, bank| {
+            let has_diverged = round == CHANGE_ROUND && bank < diverged_count;
+            Some(vec![[0.0, if has_diverged { 1e9 } else { 1.0 }]])
+        });
+        outcomes[CHANGE_ROUND as usize - 1].published[0][1]
+    };
+    let [control, variance] = [1, 2].map(compute_variance);
+    assert!(control < 2.0, "one diverged bank gives {control}");
+    assert!(
+        variance < 2.0,
+        "known issue: two diverged banks of ten set the variance: {variance}, expected 1"
+    );
+}
+
 /// Returns the largest distance from the plain mean after round 4, if each bank always submits its entry of `means`.
 fn compute_max_offset(means: &[f64]) -> f64 {
     let mut training = Training::new("", create_model(&[[0.0, 1.0]]));
