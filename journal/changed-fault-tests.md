@@ -170,7 +170,8 @@ A model reviewer that had written none of these changes read the removed lines o
 | `scenarios/batches.rs`, `weights.rs`, `operations.rs`, `replacement.rs`, `operations/bank_answers.rs`, `model/settings.rs` | Required by a fix each, with equally exact expectations |
 | The other files | As strict: new fields, and stopped round time |
 
-This reviewer's own changes only add checks, and have had no independent check.
+Another model read this reviewer's own changes (`5754f82`), without running them. Each keeps the earlier case and its limit, and adds a check. The lead time's limit is never below the earlier 38 s.
+The new cases of `forged_codes_cannot_collapse_a_variance` forge the first code of the growth, and must change the variance. The idle time of `load.rs` remains weaker than a real deadline.
 
 The same reviewer read the others' changes up to `dcc420f`:
 
