@@ -135,8 +135,6 @@ pub struct Driver {
     epoch: u32,
     /// The transcripts of the members.
     transcripts: Vec<Transcript>,
-    /// The number of members whose transcript is from a log that has every round that they have applied.
-    log_count: usize,
     /// The statements that the operator knew, or that this attempt has had signed.
     own: Transcript,
     /// The state that follows from both.
@@ -171,7 +169,6 @@ impl Driver {
             wake_time: None,
             epoch: 0,
             transcripts: Vec::new(),
-            log_count: 0,
             own,
             settled_certificate: None,
         }
@@ -523,7 +520,11 @@ impl Driver {
     /// evicted coordinator alone must not make the eviction wait. The signers' records name at most two such rounds.
     fn check_last_rounds(&self) -> Result<(), EvictionError> {
         let (state, absent) = (&self.state, self.list_absent());
-        let unknown_count = self.committee.members.len() - self.log_count;
+        // The announcement from a signer's record has no signatures.
+        let has_log =
+            |it: &&Transcript| it.announcements.iter().any(|it| !it.signatures.is_empty());
+        let unknown_count =
+            self.committee.members.len() - self.transcripts.iter().filter(has_log).count();
         if absent.is_empty() || unknown_count < self.committee.get_majority() {
             return Ok(());
         }
@@ -639,8 +640,6 @@ impl Driver {
 
     fn restore_responses(&mut self) {
         self.transcripts = self.select_responses(|it| Some(select_state(it)?.transcript.clone()));
-        let members = self.responses.values().filter_map(select_state);
-        self.log_count = members.filter(|member| has_latest_log(member)).count();
         self.restore_state();
     }
 
@@ -678,15 +677,6 @@ fn find_frozen_epoch(epochs: impl Iterator<Item = u32>) -> Option<u32> {
     epochs.sort_unstable();
     let latest = epochs.pop()?;
     Some(latest.min(epochs.pop().unwrap_or(0).saturating_add(MAX_LEAD)))
-}
-
-/// Returns whether `member` has a log with a round, of the latest epoch that its orders name.
-fn has_latest_log(member: &MemberState) -> bool {
-    let orders = member.transcript.orders.iter();
-    let evictions = orders.filter(|it| matches!(it.statement.operation, Operation::Evict(_)));
-    // The announcement from a signer's record has no signatures.
-    (member.transcript.announcements.iter()).any(|it| !it.signatures.is_empty())
-        && evictions.count() <= member.log_epoch as usize
 }
 
 fn select_state(response: &Response) -> Option<&MemberState> {

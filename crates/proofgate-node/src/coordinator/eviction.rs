@@ -136,6 +136,21 @@ fn store_suspended_state(node: &Node, state: &ClusterState) -> io::Result<()> {
     write_durably(&get_suspension_path(node), &[&bytes])
 }
 
+/// Returns the state of a log from before the last eviction, if `state` is empty. It may be the only copy of its
+/// rounds, so an export reads it. An eviction must not: it names expired rounds, and hides the lack of later ones.
+async fn load_earlier_state(
+    node: &Node,
+    signer: &StoredSigner,
+    state: &ClusterState,
+) -> Option<ClusterState> {
+    let epoch = get_recorded_epoch(signer);
+    let is_empty = state.certificates.is_empty() && state.operator_chain.get_orders().is_empty();
+    (is_empty && epoch > 0).then_some(())?;
+    (replay_earlier_log(node, epoch).await)
+        .inspect_err(|error| tracing::warn!(%error, "cannot read the logs that were set aside"))
+        .ok()?
+}
+
 /// Serves the eviction and the certified rounds, until it completes or a signal arrives.
 pub(super) async fn run_suspended(
     node: Arc<Node>,
@@ -143,21 +158,13 @@ pub(super) async fn run_suspended(
     mut state: ClusterState,
 ) -> anyhow::Result<()> {
     restore_logged_receipts(&node, &mut state);
-    // A log from before an eviction must not vote, but may have the only copy of its certified rounds.
-    let epoch = get_recorded_epoch(&signer);
-    let is_empty = state.certificates.is_empty() && state.operator_chain.get_orders().is_empty();
-    if is_empty && epoch > 0 {
-        match replay_earlier_log(&node, epoch).await {
-            Ok(earlier) => state = earlier.unwrap_or(state),
-            Err(error) => tracing::warn!(%error, "cannot read the logs that were set aside"),
-        }
-    }
-    node.monitor
-        .raise_alarm("suspended", SUSPENSION_CAUSE.to_owned());
+    let earlier = load_earlier_state(&node, &signer, &state).await;
     let applied = Arc::new(AppliedState::new(state, 0));
     let signer = LocalSigner::new(signer, node.clone(), applied.clone());
     let mut tasks = Tasks::default();
     let evictor = Evictor::start(&node, &applied, signer, true, &mut tasks)?;
+    let applied = earlier.map_or(applied, |state| Arc::new(AppliedState::new(state, 0)));
+    let exclusions = applied.read().roster.exclusions.clone();
     let router = SuspendedReads::open(&node, &applied)?.add_routes(Router::new());
     let router = (evictor.add_routes(router)).suspend_other_routes(SUSPENSION_CAUSE);
     let guard = AccessGuard {
@@ -166,7 +173,10 @@ pub(super) async fn run_suspended(
         sources: None,
     };
     let router = guard.add_to(router);
-    let authorize = move |peer: &Peer| evictor.authorize_peer(peer);
+    let authorize = move |peer: &Peer| {
+        check_not_revoked(&exclusions, peer)?;
+        evictor.authorize_peer(peer)
+    };
     tasks.serve(&node, node.bind_listener()?, router, authorize);
     node.run_until_signal(&mut tasks).await
 }
