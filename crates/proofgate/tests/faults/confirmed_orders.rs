@@ -150,3 +150,25 @@ async fn coordinator_that_cannot_write_its_order_record_counts_as_no_signer() {
     cluster.disarm_failpoint(members[1], "order_record_write");
     (cluster.wait_for_status(members[1], "the recovery", |status| status.is_ready)).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the revocation leaves no majority of signers")]
+async fn known_issue_first_order_that_a_member_cannot_record_revokes_another_member() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.run_round().await;
+    let members = cluster.list_leader_first().await;
+    for &member in &members {
+        cluster.wait_until_caught_up(member).await;
+    }
+    cluster.arm_failpoint(members[1], "order_record_write", "fail");
+    let revocation = cluster.operator.operate(Operation::Revoke(members[2]));
+    let is_refused = tokio::select! {
+        Err(error) = revocation => error.to_string().contains("voting coordinators would be up"),
+        // Only an order that has taken effect is recorded.
+        _ = cluster.wait_for_failpoint(members[1], "order_record_write") => false,
+    };
+    assert!(
+        is_refused,
+        "known issue: the revocation leaves no majority of signers"
+    );
+}

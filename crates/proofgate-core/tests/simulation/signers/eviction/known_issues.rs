@@ -39,9 +39,38 @@ fn known_issue_stale_snapshot_makes_an_empty_member_a_witness() {
     );
 }
 
+/// One member loses both. The leader sends it, and the one that missed the revocation, an order whose command has failed.
+#[test]
+#[should_panic(expected = "known issue: a failed order replaces a confirmed one")]
+fn known_issue_forked_snapshot_at_one_empty_member_outvotes_a_confirmed_order() {
+    let (mut run, mut cluster) = start_run();
+    let mut forked = cluster.state.clone();
+    let failed = create_operate_command(&forked, 1_000, Operation::Drain(get_ingest(6)));
+    forked.apply(failed, &mut Changes::default());
+    let revocation = Operation::Revoke(BankId(3).into());
+    cluster.apply(create_operate_command(&cluster.state, 1_001, revocation));
+    replicate_log(&mut run, &mut cluster, 2, 0);
+    run.world.nodes[0].delete_order_record();
+    run.replicas[0].lose_disk(&mut run.world.nodes[0]);
+    for index in [0, 2] {
+        install_snapshot(&mut run, index, &forked);
+    }
+    assert!(
+        !evict_leader(&mut run).roster.banks.contains_key(&BankId(3)),
+        "known issue: a failed order replaces a confirmed one"
+    );
+}
+
 /// Of six members, one holds the orders that the aborted round names, and is down when the command is repeated.
 #[test]
 #[should_panic(expected = "the last round has no announcement")]
 fn known_issue_repeated_eviction_leaves_an_aborted_round_without_its_announcement() {
     run_seed(62_705);
+}
+
+/// The same, but the second attempt selects another fork of the orders instead of a shorter chain.
+#[test]
+#[should_panic(expected = "the last round has no announcement")]
+fn known_issue_repeated_eviction_drops_the_fork_that_an_aborted_round_names() {
+    run_seed(69_322);
 }
