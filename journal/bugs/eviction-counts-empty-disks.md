@@ -10,3 +10,4 @@
 - **Rejected:** Only counting empty disks as unknown. It loses the order all the same, and with three coordinators it would refuse every eviction after one lost disk. Reading the uncommitted end of a log would replay entries with which a leader can crash its followers. The head alone in `signer-record` detects the loss, but cannot repair it.
 - **Tests:** `confirmed_orders` on real processes, and `eviction::orders` in the simulation. The sweep's invariant `orders_survive` now also covers the orders that are confirmed only together with the evicted leader.
 - **Cost:** One file write with two syncs per order and coordinator. The file has the whole chain. A coordinator that cannot write it confirms no order and signs nothing, as with `signer-record`.
+- **Checked by a model reviewer:** A fix does need a new message, but the condition was understated: one member that loses both files suffices. The leader sends it, and the member that missed the confirmed order, a fork with an order whose command has failed. They outvote the honest holder, so more than the warning is at stake (`known_issue_forked_snapshot_at_one_empty_member_outvotes_a_confirmed_order`). The threat model had the right condition, and the README now has it too.

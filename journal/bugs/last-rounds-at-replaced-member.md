@@ -11,3 +11,4 @@
 - **Why no rule closes that:** An attester could excuse a blob only once every member denies having it. But the liar denies it, and the leaver may be silent, which is the usual reason for a replacement. That view is the same as with a dead leaver and a blob that is lost everywhere, where the change must complete. The leaver cannot object either, since the three others are a majority without it.
 - **Tests:** `eviction::replacement` in the simulation, and `committee_changes_only_once_a_majority_of_its_successor_has_attested` on real processes. The sweep no longer excuses any lost receipt or certificate, and copies no files.
 - **Cost:** One more call per member between two rounds, once per change, and the download of the last model if a needed member lacks it. An order waits while a signed change completes. An operator's program of 0.3 names no committee, so it can still count a majority of the old one.
+- **Checked by a model reviewer:** The argument holds for any rule that the coordinators apply alone. It assumes that a change must complete without the operator when a blob is lost everywhere. An order that names the excused blobs would close the gap, at the cost of a new operation, and of stalled rounds until it is given.

@@ -14,3 +14,9 @@ The tester also read that a member without a log accepts the restart of a revoke
 With more than half of the disks lost, the restart can succeed without the latest model. Refusing it would also prevent the rollback that recovers, so the manual names that step.
 
 A second model tester found two regressions of these fixes. A new disk refused the restart of a completed eviction once that operator was revoked; the operator of a recorded eviction is now exempt for that epoch (`member_without_a_log_accepts_a_restart_from_before_its_operator_was_revoked`). After `retained_rounds` was raised, an expired round counted as missing; only a round that no log has gone past now does (`restart_needs_no_absent_member_for_an_expired_round`).
+
+A model reviewer saw both tests fail without those two fixes. It also checked whether the wait for an absent member can block a rollback for good. With one lost member it cannot, since evicting that member ends the wait (`eviction_of_the_lost_holder_of_the_last_round_allows_a_rollback`). If two are lost for good, training continues in a new cluster.
+
+## Open
+
+The check covers only the last two certificates. Signers that stopped in different rounds can supply more, and the restart would then drop the ledger and the audit data of an earlier round that an absent member holds. A model reviewer read this from the code: of five coordinators, three lose their disks, one is behind, and one is absent. It was not reproduced, and no fix was tried.

@@ -148,6 +148,21 @@ fn earlier_eviction_excuses_no_missing_round() {
     assert_eq!(retention::Retention::from(&cluster.state).proof_rounds, [1]);
 }
 
+#[test]
+#[should_panic(expected = "known issue: a new disk accepts a snapshot without retained rounds")]
+fn known_issue_leader_hides_two_rounds_from_a_new_disk_after_an_eviction() {
+    let mut cluster = Cluster::configure(&create_consortium(3));
+    cluster.state = evict_in_chain(&cluster.state, CoordinatorId(3));
+    cluster.advance();
+    publish_rounds(&mut cluster, 2);
+    assert_eq!(cluster.state.archive.len(), 2);
+    cluster.state.archive.clear();
+    assert!(
+        check_snapshot(&cluster.state, &ClusterState::new(&create_consortium(3))).is_err(),
+        "known issue: a new disk accepts a snapshot without retained rounds"
+    );
+}
+
 /// The leader logs an order before the round opens for one replica, and after it for the others.
 #[test]
 fn announcement_that_no_majority_has_signed_blames_no_bank() {
