@@ -6,19 +6,25 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 ## Open, in whole or in part
 
 - [Abort waits for a missing signer](abort-waits-for-a-missing-signer.md)
+- [An adapter with a name was refused, and a 16-bit client could be missed](adapters-and-16-bit-clients-unrecognized.md)
 - [Banks that reach no coordinator](banks-that-reach-no-coordinator.md)
 - [The running statistics of a PEFT base drifted from the published model](base-statistics-drift-under-an-adapter.md)
 - [The default step withheld the coefficient of a raw feature](compact-step-withholds-a-small-weight.md)
 - [Congested links refuse banks](congested-links-refuse-banks.md)
 - [An eviction counted empty disks as witnesses, and dropped a confirmed order](eviction-counts-empty-disks.md)
 - [After an eviction, a refused submission became `late`](false-late-after-eviction.md)
+- [A `FlaxLayer` published a negative variance](flax-layer-publishes-negative-variance.md)
 - [The scale of a Keras float8 layer was published as 0](float8-scale-is-published-as-zero.md)
+- [A Keras variable that is neither trained nor a statistic kept its initial value](keras-state-keeps-initial-value.md)
 - [Keras variables with equal shapes were swapped](keras-variables-are-swapped.md)
 - [A replacement under a lying leader lost the last rounds, or a confirmed order](last-rounds-at-replaced-member.md)
 - [A bank that had lost its saved submission got `commitment_conflict`](lost-submission-conflicts.md)
 - [A retained proof that every node had misread once was deleted](misread-proof-is-deleted.md)
+- [A newcomer refused the state of an eviction, and accused the honest leader](newcomer-refuses-the-state-of-an-eviction.md)
+- [A volume that had missed an eviction was not read, even as the only copy](old-volume-was-not-read.md)
 - [One bank in 20 poisoned running statistics, and rare features were clipped](one-bank-poisons-running-statistics.md)
 - [A repeated eviction leaves an aborted round without its announcement](open-aborted-round-lacks-announcement.md)
+- [The clones of a tied tensor count twice in the norm](open-clones-count-twice.md)
 - [An earlier committee's majority verifies a receipt or an abort](open-earlier-committee-accepts-minority.md)
 - [One site can fork a committee of 3, 5 or 7](open-fork-of-odd-committee.md)
 - [A hacked coordinator can pad the others' state](open-hostile-raft-peer.md)
@@ -33,10 +39,12 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [An upload stays on a second slow path](open-second-slow-path.md)
 - [A site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
 - [A round may not end if every site's link is too thin](open-thin-links-stall-a-round.md)
+- [Two diverged banks of ten set the running statistics](open-two-diverged-banks-set-the-statistics.md)
 - [Unexplained observations](open-unexplained-observations.md)
 - [With few banks, a node that no bank reaches may raise no alarm](open-unreachable-node-with-few-banks.md)
 - [An export passes without its signature](open-unsigned-export-passes.md)
 - [One key holder decides too much, or too little, about a mask](open-wrong-mask.md)
+- [A hacked holder could spend an honest ingest node's budget](padding-spends-honest-budget.md)
 - [Faults of an eviction after several lost disks](restart-after-lost-disks.md)
 - [Restored machine votes before its peers answer](restored-machine-votes-before-its-peers-answer.md)
 - [`Model.save` changed a module that was loaded from its file](save-rewrites-a-mapped-file.md)
@@ -44,9 +52,11 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [With sizes, the sum of ten banks nearly was one update](sizes-expose-the-largest-of-ten-banks.md)
 - [An unquoted comma made `set-sizes` sign a wrong size](sizes-with-unquoted-commas.md)
 - [Starting node needs a majority](starting-node-needs-a-majority.md)
+- [`status` took the answer of an evicted or lagging coordinator](status-from-a-stale-coordinator.md)
 - [With half of the coordinators lost, the survivors gave out no model](survivors-gave-out-no-model.md)
 - [A suspension counted as proving time](suspension-counts-as-proving-time.md)
 - [Timers run during outages](timers-run-during-outages.md)
+- [A coordinator that could not use its order record counted as a signer](unwritable-order-record-counts-as-signer.md)
 - [An upgrade cannot judge what a liar has logged before it](upgrade-trusts-the-log-of-a-liar.md)
 - [A bank that only waited for upload memory paused the body window](waiting-bank-pauses-body-window.md)
 - [One bank with a wrong mean held the running mean far off](wrong-mean-holds-the-running-mean.md)
@@ -56,7 +66,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [An aborted round has no certificate yet](aborted-round-has-no-certificate-yet.md)
 - [A round that an eviction aborted at its opening had no announcement](aborted-round-without-announcement.md)
 - [PEFT adapters with trained biases were refused](adapter-with-trained-biases-refused.md)
-- [An adapter with a name was refused, and a 16-bit client could be missed](adapters-and-16-bit-clients-unrecognized.md)
 - [An added operator could not finish an eviction](added-operator-cannot-evict.md)
 - [The age of an alarm froze when its node stopped](alarm-age-freezes.md)
 - [Any coordinator could cancel the leader's folds](any-coordinator-cancels-folds.md)
@@ -109,7 +118,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [An export omitted a model that an operator had loaded](export-omitted-loaded-models.md)
 - [`disk_replaced` for every new coordinator, and `unreachable_from_banks` for a dead node](false-alarms-for-new-and-dead-nodes.md)
 - [Faults that no test injected](faults-that-no-test-injected.md)
-- [A `FlaxLayer` published a negative variance](flax-layer-publishes-negative-variance.md)
 - [Running statistics in a list of Flax leaves were trained](flax-statistics-become-weights.md)
 - [Flower's `LocalDpMod` ended `run_client`](flower-local-noise-ends-client.md)
 - [A fold outlasts its round](fold-outlasts-its-round.md)
@@ -133,7 +141,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A frozen Keras variable became a running statistic](keras-frozen-variable-is-averaged.md)
 - [Keras kept an old `Normalization` layer after `load_into`](keras-normalization-stays-stale.md)
 - [`skip` paired the wrong layers of a Keras model](keras-skip-pairs-wrong-layers.md)
-- [A Keras variable that is neither trained nor a statistic kept its initial value](keras-state-keeps-initial-value.md)
 - [`late` became `absent` once its recorders lost their disks](late-outcome-lost-with-its-recorders.md)
 - [After a lost submission, a bank was told `late` for an update in the model, and sent it again](late-repetition-hides-receipt.md)
 - [Seven leads on what one client can do to a node](leads-on-guards.md)
@@ -150,11 +157,9 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A member with a new disk admitted an evicted coordinator](new-disk-admits-an-evicted-coordinator.md)
 - [A coordinator with an old or empty data directory and a full disk exited at each start](new-log-on-a-full-disk.md)
 - [A bank that started at an evicted coordinator stayed there](new-session-at-evicted-coordinator.md)
-- [A newcomer refused the state of an eviction, and accused the honest leader](newcomer-refuses-the-state-of-an-eviction.md)
 - [A coordinator that started without a majority never raised `no_leader`](no-alarm-after-a-start-without-majority.md)
 - [No successor with one member down](no-successor-with-one-member-down.md)
 - [A request for an expired blob timed out while a node was down](not-found-was-never-final.md)
-- [A volume that had missed an eviction was not read, even as the only copy](old-volume-was-not-read.md)
 - [One bank's three headers counted as a shared outage](one-bank-counts-as-three.md)
 - [One bank with 30% of the weight set the running statistics](one-heavy-bank-sets-the-statistics.md)
 - [`operator log` omitted refusals, and showed a failed abort as done](operator-log-was-not-true.md)
@@ -163,7 +168,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [`enroll`, `register`, `rotate-key` and `add-operator` accepted invalid certificates](orders-accept-invalid-certificates.md)
 - [An outage of a shared link moves uploads](outage-of-a-shared-link-moves-uploads.md)
 - [`--output` replaced a symbolic link, and the mode of a file](output-replaces-a-link.md)
-- [A hacked holder could spend an honest ingest node's budget](padding-spends-honest-budget.md)
 - [`participant_floor` defaulted to 2, for good](participant-floor-defaults-to-two.md)
 - [Two impaired coordinators cost a bank its round](partition-and-thin-link-refuse-a-bank.md)
 - [A replaced coordinator that missed its replacement never exited](paused-leaver-never-exits.md)
@@ -247,7 +251,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Stacked layers drew the same dropout masks in every round](stacked-layers-repeat-dropout-masks.md)
 - [Stalled handshakes delayed every bank's connection by 2 s or more](stalled-handshakes-delay-banks.md)
 - [After two of four disks were lost, `status` promised an election](status-after-lost-disks.md)
-- [`status` took the answer of an evicted or lagging coordinator](status-from-a-stale-coordinator.md)
 - [Stuck follower counts as up](stuck-follower-counts-as-up.md)
 - [Stuck node holds upload](stuck-node-holds-upload.md)
 - [`operator evict` printed "done" although another eviction had superseded it](superseded-eviction-reports-done.md)
@@ -269,7 +272,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Nodes whose disks failed only reads kept taking bodies](unreadable-disks-stay-in-the-ring.md)
 - [An ingest certificate alone paused the body window](unregistered-node-pauses-body-window.md)
 - [Unusable verifiers](unusable-verifiers.md)
-- [A coordinator that could not use its order record counted as a signer](unwritable-order-record-counts-as-signer.md)
 - [An ingest node that was upgraded before the leader denied every bank](upgraded-ingest-node-denies-banks.md)
 - [Upload stays on a black hole](upload-stays-on-a-black-hole.md)
 - [Without a report, a variance could fall to 1/256 in any round](variance-ratio-stays-in-warm-up.md)

@@ -11,3 +11,10 @@ Found by models' checks of the promises, and **open**. None was reproduced, so n
 **Not tried.** A seed now draws another workload, so the runs before release 0.3 cannot be repeated as they were.
 
 A panic in `ClusterState::apply` would also recur on every replica at every start. No input that causes one is known.
+
+## Leads of model testers
+
+- Two refusals that `proofgate load` had saved failed `refusal verify`, once. They belonged to the round of a rollback that was the first of a new committee, and the leaving coordinator had signed them.
+- A transient read error on a body of the open round discards it as `corrupt_body`.
+- By reading, a new disk that gets its snapshot before the file `restart` may never get that file, if the restart's operator is revoked.
+- Killed submissions leave `.tmp` files in a bank's state directory.
