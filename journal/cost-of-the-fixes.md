@@ -46,3 +46,24 @@ The same method covers the [changed transfers](bugs/open-thin-links-stall-a-roun
 | | `783af62` | 626, 690, 636 | 889, 1,154, 917 | 581, 660, 594 | 54, 53, 52 | 331, 334, 338 | 4,323, 4,303, 4,322 |
 
 The latencies and the CPU times show no cost beyond the spread of the runs.
+
+## All fixes against 0.3
+
+The same method, in two comparisons: the first four workloads, and the last two. No run had a violation.
+
+| Workload | Commit | Receipt p50, ms | Receipt p99, ms | Turnaround, ms | Service CPU, s | Largest process, MB | Written, MB |
+|---|---|--:|--:|--:|--:|--:|--:|
+| `standard_burst` | `b1988ac` | 25, 27, 26 | 41, 46, 42 | 93, 96, 98 | 97, 104, 98 | 152, 154, 154 | 539, 538, 538 |
+| | `d24c946` | 145, 150, 152 | 250, 256, 257 | 98, 98, 107 | 98, 104, 105 | 182, 178, 181 | 480, 480, 480 |
+| `standard_spike` | `b1988ac` | 244, 222, 354 | 368, 379, 557 | 97, 90, 116 | 26, 26, 27 | 200, 202, 217 | 297, 300, 300 |
+| | `d24c946` | 516, 532, 793 | 766, 722, 1,255 | 222, 117, 331 | 33, 32, 33 | 253, 250, 251 | 292, 293, 292 |
+| `large_burst` | `b1988ac` | 350, 532, 326 | 695, 1,561, 750 | 841, 1,356, 661 | 46, 51, 46 | 321, 348, 318 | 4,082, 4,060, 4,081 |
+| | `d24c946` | 745, 622, 675 | 1,135, 910, 1,000 | 716, 684, 754 | 53, 49, 53 | 355, 345, 344 | 4,284, 4,342, 4,322 |
+| `abandoned_uploads` | `b1988ac` | 108, 115, 112 | 297, 289, 290 | 1,286, 1,304, 1,284 | 23, 24, 24 | 215, 209, 202 | 1,250, 1,251, 1,252 |
+| | `d24c946` | 284, 303, 297 | 501, 492, 549 | 16,728, 16,759, 16,759 | 37, 36, 38 | 249, 259, 271 | 2,117, 2,101, 2,083 |
+| `distant_sites` | `b1988ac` | 1,625, 1,627, 1,627 | 2,104, 2,034, 2,078 | 1,805, 1,481, 1,543 | 76, 70, 76 | 147, 146, 145 | 2,175, 2,172, 2,175 |
+| | `68d5ea9` | 2,932, 2,922, 2,943 | 5,102, 5,073, 5,099 | 2,058, 1,965, 2,216 | 83, 74, 77 | 150, 152, 150 | 2,182, 2,180, 2,183 |
+| `thin_site` | `b1988ac` | 1,933, 1,988, 1,947 | 3,940, 3,999, 3,857 | 3,240, 3,302, 3,322 | 41, 46, 42 | 1,179, 1,097, 1,099 | 2,428, 2,378, 2,378 |
+| | `68d5ea9` | 2,773, 2,771, 2,824 | 4,047, 3,967, 4,110 | 4,134, 4,105, 3,312 | 46, 45, 42 | 1,082, 1,032, 1,112 | 2,778, 2,778, 2,729 |
+
+The cost is largest with distant sites: 1.3 s at the median receipt, and 3.0 s at p99. By the design, the cause is the fold before the receipt, which takes several round trips between sites.
