@@ -6,7 +6,6 @@ mod claim_client;
 mod config;
 mod coordinator;
 mod delivery;
-mod disk_reserve;
 mod evidence;
 mod failpoint;
 mod files;

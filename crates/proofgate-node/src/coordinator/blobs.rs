@@ -26,7 +26,6 @@ use tokio::{
 
 use super::blob_files::BlobFiles;
 use crate::{
-    disk_reserve::{estimate_round_bytes, has_free_bytes},
     files::list_file_names,
     leader_connection::LeaderConnection,
     node::{Node, relay_status, run_blocking, to_retry},
@@ -299,19 +298,9 @@ impl BlobStore {
         })
     }
 
-    /// Checks every blob, and copies those that this coordinator lacks, whatever space that leaves.
-    pub async fn restore_all_blobs(&self) -> Result<(), Status> {
-        self.restore_blobs(u64::MAX, false).await
-    }
-
     /// Copies the blobs that this coordinator lacks. Those that the next round builds on are read
     /// and checked by every call. The others are checked once after a start, about `verify_bytes` of them per call.
-    /// With `keeps_reserve`, they are copied only while that leaves the space for the log and for a round.
-    async fn restore_blobs(
-        &self,
-        mut verify_bytes: u64,
-        keeps_reserve: bool,
-    ) -> Result<(), Status> {
+    pub async fn restore_blobs(&self, mut verify_bytes: u64) -> Result<(), Status> {
         crate::failpoint::wait_while_armed("restore_blobs").await;
         let (essential, retained) = {
             let state = self.applied.read();
@@ -336,7 +325,7 @@ impl BlobStore {
                 self.write_blob(blob, self.get_blob(blob).await?).await?;
             }
         }
-        let (mut failed_sources, mut result) = (BTreeSet::new(), Ok(()));
+        let mut failed_sources = BTreeSet::new();
         for blob in retained {
             if self.files.is_unverified(blob.hash) {
                 if verify_bytes == 0 {
@@ -345,13 +334,6 @@ impl BlobStore {
                 verify_bytes = verify_bytes.saturating_sub(blob.length);
             }
             if self.verify_blob_once(blob).await {
-                continue;
-            }
-            // After a downtime, the blobs that have expired meanwhile keep their space until a further round ends.
-            if keeps_reserve && !self.has_space_for(blob).await {
-                result = Err(to_retry(
-                    "its copy would take the space that is reserved for the log",
-                ));
                 continue;
             }
             // Earlier models do not enter the cache, so only one is in memory at a time.
@@ -363,15 +345,7 @@ impl BlobStore {
                 self.write_blob(blob, stored.as_bytes().clone()).await?;
             }
         }
-        result
-    }
-
-    async fn has_space_for(&self, blob: BlobRef) -> bool {
-        let round_bytes = estimate_round_bytes(&self.applied.read());
-        // Beyond `round_bytes`, a model has frozen tensors, which it shares with its other versions.
-        let byte_count = round_bytes + blob.length.min(round_bytes);
-        let directory = self.node.config.data_directory.clone();
-        run_blocking(move || has_free_bytes(&directory, byte_count)).await
+        Ok(())
     }
 
     /// Skips the `failed_sources` of earlier calls while the leader does not hear from them either. A silent member
@@ -473,7 +447,7 @@ impl BlobStore {
                 tracing::warn!(%error, "cannot delete an unreferenced blob");
             }
         }
-        if let Err(status) = self.restore_blobs(MAINTENANCE_VERIFY_BYTES, true).await {
+        if let Err(status) = self.restore_blobs(MAINTENANCE_VERIFY_BYTES).await {
             tracing::warn!(cause = status.message(), "cannot restore a blob");
         }
         Ok(certified)

@@ -137,7 +137,7 @@ impl Rejoiner {
         }
         let has_caught_up = has_log
             && self.signer.record_orders().await.is_ok()
-            && self.blobs.restore_all_blobs().await.is_ok()
+            && self.blobs.restore_blobs(u64::MAX).await.is_ok()
             && self.proofs.restore_proofs().await.is_ok();
         // A committee can wait for its newcomer. One with a lost disk needs the vote more than the history.
         let has_history = has_caught_up && self.history.restore_records().await;

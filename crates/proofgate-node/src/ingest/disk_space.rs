@@ -2,7 +2,7 @@
 
 use std::{
     convert::Infallible,
-    io,
+    fs, io,
     path::Path,
     sync::{
         Arc,
@@ -11,19 +11,20 @@ use std::{
     time::Duration,
 };
 
-use proofgate_core::{Body, timeouts::COMMIT_TIMEOUT};
+use proofgate_core::{Body, state::ClusterState, timeouts::COMMIT_TIMEOUT};
 use proofgate_dataplane::body::StoreObserver;
 use tokio::time::sleep;
 
 use super::Ingest;
-use crate::{
-    disk_reserve::{count_log_bytes, estimate_round_bytes},
-    failpoint,
-    monitor::Monitor,
-    node::run_blocking,
-};
+use crate::{failpoint, monitor::Monitor, node::run_blocking};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// The ticks of a round, and the zeros with which the log grows.
+const BASE_RESERVE_BYTES: u64 = 512 << 10;
+/// The log entries of one submission, and their share of a snapshot.
+const RESERVE_BYTES_PER_BANK: u64 = 12 << 10;
+/// Two folds with their class sums, and the model, the optimizer state and the aggregate of the result.
+const RESERVE_BYTES_PER_COORDINATE: u64 = 64;
 /// A twentieth of the file system is reserved besides, up to this size.
 const MAX_MARGIN_BYTES: u64 = 1 << 30;
 
@@ -57,8 +58,10 @@ impl DiskSpace {
     ) -> io::Result<()> {
         let disk = rustix::fs::statvfs(directory)?;
         let margin_bytes = (disk.f_blocks * disk.f_frsize / 20).min(MAX_MARGIN_BYTES);
-        let reserved_bytes =
-            needed_bytes.map_or(0, |bytes| bytes + margin_bytes + count_log_bytes(directory));
+        // A new snapshot and the copy of the log are written before the old ones are deleted.
+        let reserved_bytes = needed_bytes.map_or(0, |bytes| {
+            bytes + margin_bytes + count_file_bytes(&directory.join("raft"))
+        });
         self.reserved_bytes.store(reserved_bytes, Relaxed);
         let free_bytes = disk.f_bavail * disk.f_frsize;
         let is_full = free_bytes < reserved_bytes + body_bytes || failpoint::trigger("disk_space");
@@ -124,4 +127,19 @@ impl Ingest {
             sleep(SAMPLE_INTERVAL).await;
         }
     }
+}
+
+/// Returns the space that a coordinator needs for one round, without bodies.
+fn estimate_round_bytes(state: &ClusterState) -> u64 {
+    let dimension = state.model.map_or(0, |(_, dimension)| dimension);
+    BASE_RESERVE_BYTES
+        + state.roster.banks.len() as u64 * RESERVE_BYTES_PER_BANK
+        + dimension * RESERVE_BYTES_PER_COORDINATE
+}
+
+fn count_file_bytes(directory: &Path) -> u64 {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries
+        .filter_map(|it| Some(it.metadata().ok()?.len()))
+        .sum()
 }

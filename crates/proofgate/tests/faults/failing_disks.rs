@@ -1,7 +1,7 @@
 //! Writes that fail with `ENOSPC`, and disks that hang.
 
 use proofgate_core::{
-    BlobRef, Principal, Role,
+    Principal, Role,
     state::{Operation, Phase},
 };
 use tokio::time::{Duration, sleep, timeout};
@@ -212,35 +212,4 @@ async fn bank_that_abandons_uploads_to_a_slow_disk_occupies_one_slot() {
         .expect_receipts(&[proven, round.prove_update(2, 0)])
         .await;
     round.finish().await;
-}
-
-#[tokio::test]
-async fn returning_coordinator_copies_earlier_models_only_beside_the_reserved_space() {
-    let mut setup = Setup::default();
-    setup.settings.retained_rounds = 100;
-    let cluster = Cluster::start(setup).await;
-    cluster.run_round().await;
-    let node = cluster.list_leader_first().await.pop().unwrap();
-    cluster.kill_nodes(&[node]);
-    let (directory, mut model_paths) = (cluster.get_data_path(node).join("blobs"), Vec::new());
-    for _ in 0..3 {
-        cluster.run_round().await;
-        let (state, _) = cluster.get_session(1).get_model_state(None).await.unwrap();
-        model_paths.push(directory.join(state.model.hash.to_string()));
-    }
-    let expired_path = directory.join(BlobRef::compute(b"expired").hash.to_string());
-    std::fs::write(&expired_path, "expired").unwrap();
-    cluster.arm_failpoint(node, "disk_space", "fail");
-    cluster.start_nodes(&[node]);
-    wait_until("the current model", async || model_paths[2].exists()).await;
-    // The second collection deletes it, so a whole pass has ended before.
-    wait_until("the deletion of the expired blob", async || {
-        cluster.run_round().await;
-        !expired_path.exists()
-    })
-    .await;
-    assert!(!model_paths[0].exists());
-    cluster.disarm_failpoint(node, "disk_space");
-    wait_until("the earlier model", async || model_paths[0].exists()).await;
-    cluster.assert_no_exits();
 }
