@@ -71,7 +71,13 @@ impl BlobFiles {
         };
         // A coordinator without a majority runs no maintenance, and an export asks only for the blobs that it lists.
         if file_names.iter().any(|it| it.ends_with(CORRUPT_EXTENSION)) {
-            let hashes = files.unverified.lock().clone();
+            let (mut hashes, mut frozen_paths) = (files.unverified.lock().clone(), HashSet::new());
+            // One version of a model recovers the frozen file of all.
+            hashes.retain(|&hash| {
+                let [_, trained_path] = files.get_paths(hash);
+                TrainedFile::open(&trained_path)
+                    .map_or(true, |it| frozen_paths.insert(it.frozen_path))
+            });
             hashes
                 .into_iter()
                 .for_each(|it| _ = files.recover_files(it));
