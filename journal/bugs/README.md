@@ -36,6 +36,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A lying leader can apply a refused order](open-refused-order-is-applied.md)
 - [A bank that restarts just before the deadline is late if its first coordinators are silent](open-restart-just-before-the-deadline.md)
 - [A restored cluster repeats the warm-up, and so discards the momentum](open-restore-repeats-the-warm-up.md)
+- [A returning coordinator can fill its own disk](open-returning-coordinator-fills-its-disk.md)
 - [An upload stays on a second slow path](open-second-slow-path.md)
 - [A site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
 - [A round may not end if every site's link is too thin](open-thin-links-stall-a-round.md)
@@ -210,7 +211,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Restored machine after peer restart](restored-machine-after-peer-restart.md)
 - [Retained proofs take the reserve](retained-proofs-take-the-reserve.md)
 - [Planned replacements lost retained proofs](retained-proofs-were-never-copied-again.md)
-- [A returning coordinator filled its own disk](returning-coordinator-fills-its-disk.md)
 - [A revocation could be refused, and a rotation left the old key's submission](revocation-refused-or-incomplete.md)
 - [A revoked bank that had ever submitted never got `revoked_bank`](revoked-bank-gets-no-reason.md)
 - [A revoked bank got the next model through calls that were waiting](revoked-bank-reads-through-waiting-calls.md)
