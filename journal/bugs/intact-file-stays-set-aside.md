@@ -6,5 +6,6 @@
   Two rounds later, the collection also deleted a frozen file that was set aside, or whose trained files were set aside or misread.
 - **Fix.** While a blob is missing, each read, each pass of the maintenance and each start hashes its renamed files, and renames them back if they match.
   The collection keeps a renamed frozen file until it is replaced, and all frozen files while the manifest of a model is in doubt.
-- **Tests.** `blob_files::tests::*_recovers_an_intact_file_that_was_set_aside`, `manifest_that_is_read_with_a_wrong_bit_keeps_its_frozen_file`.
+  In the first version, a start hashed a corrupt frozen file once per retained model, which a second tester showed.
+- **Tests.** `start_reads_a_corrupt_frozen_file_twice_at_most`, `blob_files::tests::*_recovers_an_intact_file_that_was_set_aside`, `manifest_that_is_read_with_a_wrong_bit_keeps_its_frozen_file`.
 - **Cost.** A file that is really corrupt is hashed again each time, until a peer's copy replaces it or its blob expires.

@@ -495,6 +495,29 @@ mod tests {
         }
     }
 
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn start_reads_a_corrupt_frozen_file_twice_at_most() {
+        if !Path::new("/proc/thread-self/io").exists() {
+            return eprintln!("skipped: the kernel has no I/O accounting");
+        }
+        let count_read_bytes = || -> usize {
+            let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+            counters.split_whitespace().nth(1).unwrap().parse().unwrap()
+        };
+        let fixture = Fixture::create();
+        let blobs = [1.0, 2.0, 3.0, 4.0].map(|it| fixture.write_model(&create_model(it, 0)));
+        fs::write(
+            &fixture.list_paths(FROZEN_EXTENSION)[0],
+            vec![1; FROZEN_BYTES],
+        )
+        .unwrap();
+        assert!(fixture.read_model(blobs[0]).await.is_none());
+        let initial_count = count_read_bytes();
+        BlobFiles::open(fixture.files.directory.parent().unwrap(), drop).unwrap();
+        assert_eq!((count_read_bytes() - initial_count) / FROZEN_BYTES, 2);
+    }
+
     #[tokio::test]
     async fn manifest_that_is_read_with_a_wrong_bit_keeps_its_frozen_file() {
         // The version, and the frozen hash.
