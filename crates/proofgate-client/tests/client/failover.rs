@@ -326,7 +326,18 @@ async fn a_bank_leaves_an_evicted_coordinator_that_keeps_answering() {
 
 #[tokio::test]
 async fn a_new_session_asks_a_second_coordinator_at_once() {
+    start_at_evicted_coordinator(Fault::None, 60).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the session keeps to the evicted coordinator")]
+async fn known_issue_new_session_stays_at_an_evicted_coordinator_if_the_next_is_down() {
+    start_at_evicted_coordinator(Fault::Failing(Status::unavailable("it is down")), 5).await;
+}
+
+async fn start_at_evicted_coordinator(second_fault: Fault, timeout_s: u64) {
     let cluster = Cluster::start(1).await;
+    cluster.set_fault(1, second_fault);
     let mut config = cluster.create_config(BankId(0).into());
     config.timeouts.request = Duration::from_secs(86_400);
     let bank = Bank::open(&config).unwrap();
@@ -342,9 +353,11 @@ async fn a_new_session_asks_a_second_coordinator_at_once() {
     let learn_abort = async {
         while session.get_ended_round() == 0 {
             session.get_round().await.unwrap();
+            // Above its rate limit, the bank would change its coordinator without any cross-check.
+            tokio::time::sleep(Duration::from_millis(500)).await;
         }
     };
-    let learned = tokio::time::timeout(Duration::from_secs(60), learn_abort).await;
+    let learned = tokio::time::timeout(Duration::from_secs(timeout_s), learn_abort).await;
     learned.expect("the session keeps to the evicted coordinator");
 }
 

@@ -304,3 +304,23 @@ async fn eviction_of_the_lost_holder_of_the_last_round_allows_a_rollback() {
     })
     .await;
 }
+
+/// The check covers one certificate, which is the restart's own abort of round 2.
+#[tokio::test]
+#[should_panic(expected = "known issue: the restart drops a published round")]
+async fn known_issue_restart_drops_an_earlier_round_that_an_absent_member_holds() {
+    let mut setup = Setup::new(3, 0);
+    setup.settings.retained_rounds = 1;
+    let cluster = Cluster::start(setup).await;
+    let members = cluster.list_leader_first().await;
+    cluster.kill_nodes(&members[2..]);
+    cluster.run_round().await;
+    cluster.open_round().await;
+    cluster.kill_nodes(&members[..2]);
+    cluster.nodes.wipe_node(members[1]).unwrap();
+    cluster.start_nodes(&members[1..]);
+    assert!(
+        restart_cluster(&cluster).await.is_err(),
+        "known issue: the restart drops a published round"
+    );
+}
