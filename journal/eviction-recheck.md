@@ -79,3 +79,5 @@ only stalls that attempt: a signer freezes for no epoch at or below its own, and
 - **100 evictions under load,** at `95997f0`: passed, at a load average of about 200. All 2,593 waiting calls were answered; the last answer took 2.6 s in the median and 9.85 s at most, against a limit of 10 s.
 - **Further seeds: not passed.** Of seeds 52,000 to 69,322, at `1faaf17` and `a29e4ef`, two leave [a round without its announcement](bugs/open-aborted-round-lacks-announcement.md).
 - **100 evictions under load,** at `a29e4ef`: passed. All 2,259 waiting calls were answered, within 2.7 s.
+- **New seeds:** 200,000 to 224,999 pass at `ac158c1`, and 225,000 to 249,999 at `73a1ea2`.
+- **100 evictions under load, at `73a1ea2`: one run failed, and one passed.** At a load average of about 100, [one next round had no bank](bugs/open-unexplained-observations.md); the other 99 answered every call within 10 s. At a load average of about 30, all 2,351 waiting calls were answered within 2.9 s.

@@ -19,4 +19,6 @@ A model reviewer saw both tests fail without those two fixes. It also checked wh
 
 ## Open
 
-The check covers only the last two certificates. Signers that stopped in different rounds can supply more, and the restart would then drop the ledger and the audit data of an earlier round that an absent member holds. A model reviewer read this from the code: of five coordinators, three lose their disks, one is behind, and one is absent. It was not reproduced, and no fix was tried.
+The wait for an absent member covers only the last two certificates, or one with `retained_rounds = 1`, and counts aborts. A model tester showed the loss on real processes: of three coordinators, one misses a round, one loses its disk during the next, and the third is absent. The restart succeeds. The model is recovered once the third returns, but the receipts and the audit data are not (`known_issue_restart_drops_an_earlier_round_that_an_absent_member_holds`).
+
+Checking the last `retained_rounds` publications would probably close it. It was not tried: the bug was shown too late for a review, and earlier changes of the restart had regressions.
