@@ -7,7 +7,8 @@ use futures::{FutureExt, future::OptionFuture};
 use parking_lot::Mutex;
 use proofgate_core::{
     BankId, BankSigned, Commitment, CoordinatorId, Digest, Header, Outcome, Role, Statement,
-    Submission, timeouts::STALL_TIMEOUT,
+    Submission,
+    timeouts::{STALL_TIMEOUT, compute_window_at_rate},
 };
 use proofgate_proto::{
     bank::{Commit, GetOutcomes, Progress, Submit},
@@ -364,11 +365,51 @@ impl Session {
         let Some(lock) = Box::pin(self.acquire_upload_lock(outgoing, history)).await else {
             return Ok(false);
         };
-        tokio::select! {
+        outgoing.record.lock().is_shared = false;
+        let body = match outgoing.body.clone().load_bytes().await {
+            // No node may have asked for the first upload, and the file of an ended round is removed.
+            Err(_) if history.attempt_count == 1 => return Ok(false),
+            result => result?,
+        };
+        let coordinators = self.list_coordinators(None).into_iter();
+        let fallbacks: Vec<_> = coordinators.map(|(_, endpoint)| endpoint).collect();
+        let nodes = (targets, &fallbacks[..]);
+        let body_length = body.len();
+        let get_remainder = || {
+            let offset = outgoing.record.lock().get_furthest_offset();
+            let deadline =
+                (*self.0.deadline.lock()).filter(|it| it.round == outgoing.header.statement.round);
+            let remaining_time = deadline.map_or(Duration::MAX, |it| {
+                let window = compute_window_at_rate(it.min_upload_rate, body_length);
+                (it.time + window).saturating_duration_since(Instant::now())
+            });
+            ((body_length as u64).saturating_sub(offset), remaining_time)
+        };
+        let upload = self.continue_upload(
+            (&outgoing.header, &outgoing.record),
+            body,
+            nodes,
+            duration,
+            history.may_poll.clone(),
+        );
+        let result = tokio::select! {
             biased;
-            result = self.load_and_upload_body(outgoing, targets, duration, history) => result,
-            never = lock.write_heartbeats() => match never {},
+            result = Box::pin(upload) => result,
+            never = lock.write_heartbeats(get_remainder) => match never {},
+        };
+        let status = match result {
+            Ok(log_index) => {
+                history.log_index = log_index;
+                return Ok(true);
+            }
+            Err(status) => status,
+        };
+        // The first upload can precede the header, whose own answer names the cause of a denial.
+        if status.code() == Code::PermissionDenied && history.attempt_count > 1 {
+            return Err(self.convert_rejection(&status));
         }
+        self.record_cause(format!("the upload failed: {}", status.message()));
+        Ok(false)
     }
 
     /// Returns `None` after it has waited for the upload of another process, which may have stored the body.
@@ -391,43 +432,6 @@ impl Session {
         record.is_lock_stale = !is_released;
         record.load_holders();
         (!is_released).then(UploadLock::default)
-    }
-
-    async fn load_and_upload_body(
-        &self,
-        outgoing: &Outgoing,
-        targets: &[Endpoint],
-        duration: Duration,
-        history: &mut UploadHistory,
-    ) -> Result<bool, Error> {
-        let body = match outgoing.body.clone().load_bytes().await {
-            // No node may have asked for the first upload, and the file of an ended round is removed.
-            Err(_) if history.attempt_count == 1 => return Ok(false),
-            result => result?,
-        };
-        let coordinators = self.list_coordinators(None).into_iter();
-        let fallbacks: Vec<_> = coordinators.map(|(_, endpoint)| endpoint).collect();
-        let nodes = (targets, &fallbacks[..]);
-        let upload = self.continue_upload(
-            (&outgoing.header, &outgoing.record),
-            body,
-            nodes,
-            duration,
-            history.may_poll.clone(),
-        );
-        let status = match Box::pin(upload).await {
-            Ok(log_index) => {
-                history.log_index = log_index;
-                return Ok(true);
-            }
-            Err(status) => status,
-        };
-        // The first upload can precede the header, whose own answer names the cause of a denial.
-        if status.code() == Code::PermissionDenied && history.attempt_count > 1 {
-            return Err(self.convert_rejection(&status));
-        }
-        self.record_cause(format!("the upload failed: {}", status.message()));
-        Ok(false)
     }
 
     async fn log_header(

@@ -11,13 +11,13 @@ use std::{
     time::Duration,
 };
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::run_blocking;
 
 const FILE_NAME: &str = "upload.lock";
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(200);
-/// A process that misses this many heartbeats is suspended, and nobody waits for it.
+/// A process that misses this many heartbeats is suspended or too slow, and nobody waits for it.
 const MAX_MISSED_HEARTBEAT_COUNT: u32 = 10;
 
 type Heartbeat = [u8; 8];
@@ -64,9 +64,22 @@ impl UploadLock {
         true
     }
 
-    pub async fn write_heartbeats(&self) -> Infallible {
+    /// Writes a heartbeat whenever the rate since the previous one would complete the upload in time.
+    /// `get_remainder` returns the bytes that no node has yet, and the time that is left for them.
+    pub async fn write_heartbeats(
+        &self,
+        get_remainder: impl Fn() -> (u64, Duration),
+    ) -> Infallible {
+        let (mut previous_bytes, mut previous_time) = (get_remainder().0, Instant::now());
         while let Some(file) = self.0.clone() {
             sleep(HEARTBEAT_INTERVAL).await;
+            let (remaining_bytes, remaining_time) = get_remainder();
+            let rate = previous_bytes.saturating_sub(remaining_bytes) as f64
+                / previous_time.elapsed().as_secs_f64();
+            if rate * remaining_time.as_secs_f64() <= remaining_bytes as f64 {
+                continue;
+            }
+            (previous_bytes, previous_time) = (remaining_bytes, Instant::now());
             _ = run_blocking(move || file.write_at(&rand::random::<Heartbeat>(), 0)).await;
         }
         std::future::pending().await
@@ -98,12 +111,40 @@ mod tests {
             )
         };
         let lock = UploadLock::try_acquire(directory.path()).await.unwrap();
-        tokio::select! {
-            result = wait() => assert!(result.is_err(), "the wait ended with {result:?}"),
-            never = lock.write_heartbeats() => match never {},
+        for (rate, expected) in [(1_100, None), (900, Some(false)), (0, Some(false))] {
+            let start = Instant::now();
+            let get_remainder = || {
+                let sent_bytes = rate * start.elapsed().as_millis() as u64 / 1_000;
+                (
+                    100_000 - sent_bytes,
+                    Duration::from_secs(100) - start.elapsed(),
+                )
+            };
+            tokio::select! {
+                result = wait() => assert_eq!(result.ok(), expected, "{rate} bytes/s"),
+                never = lock.write_heartbeats(get_remainder) => match never {},
+            }
         }
         assert_eq!(wait().await, Ok(false));
         drop(lock);
         assert_eq!(wait().await, Ok(true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: all waiting processes upload at once")]
+    async fn known_issue_one_process_succeeds_a_stalled_holder() {
+        let directory = tempfile::tempdir().unwrap();
+        let _lock = UploadLock::try_acquire(directory.path()).await.unwrap();
+        let wait = || {
+            timeout(
+                Duration::from_secs(3),
+                UploadLock::wait_for_release(directory.path()),
+            )
+        };
+        let (first, second) = tokio::join!(wait(), wait());
+        assert!(
+            first.is_err() || second.is_err(),
+            "known issue: all waiting processes upload at once"
+        );
     }
 }

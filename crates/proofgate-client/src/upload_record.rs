@@ -65,6 +65,10 @@ impl UploadRecord {
         self.holders = saved.into_iter().flatten().map(to_holder).collect();
     }
 
+    pub fn get_furthest_offset(&self) -> u64 {
+        self.furthest_offset
+    }
+
     pub fn get_holders(&self) -> &[Holder] {
         &self.holders
     }

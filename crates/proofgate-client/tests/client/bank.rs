@@ -199,15 +199,16 @@ async fn concurrent_processes_of_one_bank_make_one_commitment() {
 }
 
 #[tokio::test]
-async fn an_upload_holds_the_lock_and_writes_heartbeats() {
+async fn an_upload_without_progress_does_not_block_that_of_another_process() {
     let cluster = Cluster::start(200_000).await;
     (0..3).for_each(|index| cluster.set_fault(index, Fault::QueuedUploads(Duration::MAX)));
     let (bank, prepared, lock) = prepare_large_submission(&cluster).await;
-    let mut send = std::pin::pin!(bank.send(&prepared));
-    tokio::select! {
-        result = &mut send => panic!("a queued upload ended with {result:?}"),
-        () = wait_until(|| lock.metadata().unwrap().len() > 0) => assert!(lock.try_lock().is_err()),
-    }
+    let (other, other_prepared) = (cluster.open_bank(0), prepared.clone());
+    tokio::spawn(async move { other.send(&other_prepared).await });
+    wait_until(|| cluster.count_calls("Upload") > 0).await;
+    assert!(lock.try_lock().is_err());
+    (0..3).for_each(|index| cluster.set_fault(index, Fault::None));
+    bank.send(&prepared).await.unwrap();
 }
 
 #[tokio::test]
@@ -232,6 +233,8 @@ async fn a_suspended_process_does_not_block_the_upload_of_another() {
     let (bank, prepared, lock) = prepare_large_submission(&cluster).await;
     lock.lock().unwrap();
     bank.send(&prepared).await.unwrap();
+    let timings_path = get_submission_path(&bank, 1).with_file_name("timings.json");
+    wait_until(|| timings_path.exists()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
