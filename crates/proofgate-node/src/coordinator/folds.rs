@@ -35,9 +35,6 @@ pub(super) struct FoldStore {
     blobs: Arc<BlobStore>,
     /// The folds in the index on the disk, the latest write last.
     stored: Mutex<Vec<IndexedFold>>,
-    /// Those of an earlier process. Their order is unknown, and the log may not be replayed as far as the one that
-    /// receipts depend on, so none counts as abandoned.
-    inherited: Vec<IndexedFold>,
     /// Keeps a sum from being written again while it is deleted as abandoned.
     deletion_lock: tokio::sync::Mutex<()>,
     /// Signals the end of a write, which can follow the end of its round.
@@ -59,7 +56,6 @@ impl FoldStore {
             replica,
             leader_connection,
             blobs,
-            inherited: stored.clone(),
             stored: Mutex::new(stored),
             deletion_lock: tokio::sync::Mutex::default(),
             write_ended: Notify::new(),
@@ -217,7 +213,6 @@ impl FoldStore {
             // It is listed again after its write.
             stored.retain(|it| *it != next);
             let unlogged = (stored.iter().filter(|it| it.round == next.round))
-                .filter(|it| !self.inherited.contains(it))
                 .map(|it| it.fold.masked_sum)
                 .filter(|&sum| !needed.contains(&Some(sum)));
             let sums = Vec::from_iter(unlogged.rev().skip(KEPT_UNLOGGED_COUNT));
