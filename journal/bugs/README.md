@@ -34,6 +34,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [With cut links and a member down, the one coordinator that reaches a majority may not be elected](open-partial-links-elect-no-leader.md)
 - [Behind a proxy, an early outage can cost a slow bank its round](open-proxy-repeats-an-upload.md)
 - [A lying leader can apply a refused order](open-refused-order-is-applied.md)
+- [After a restart, a logged fold could count as abandoned](open-restart-deletes-a-logged-fold.md)
 - [A bank that restarts just before the deadline is late if its first coordinators are silent](open-restart-just-before-the-deadline.md)
 - [A restored cluster repeats the warm-up, and so discards the momentum](open-restore-repeats-the-warm-up.md)
 - [A returning coordinator can fill its own disk](open-returning-coordinator-fills-its-disk.md)
@@ -203,7 +204,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A replay from a smaller committee was `malformed`](replay-refused-as-malformed.md)
 - [A replayed tick counts as recent](replayed-tick-counts-as-recent.md)
 - [An honest bank was refused after every operator's abort](resend-refused-after-unsealed-abort.md)
-- [After a restart, a logged fold could count as abandoned](restart-deletes-a-logged-fold.md)
 - [A restarted bank was not told that its receipt was void](restarted-bank-misses-an-abort.md)
 - [A node that restarted at once made its banks upload from the start](restarted-node-discards-uploads.md)
 - [A restore dropped a model that awaited the end of a round](restore-drops-ordered-model.md)
