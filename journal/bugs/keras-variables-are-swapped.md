@@ -23,7 +23,7 @@ A model tester found two swaps that this check missed, since it removed every nu
 
 **Rejected:** listing the variables in an order that freezing does not change. Stored models and `get_weights()` have the order of Keras.
 
-**Cost:** Under Keras 2, a partly frozen custom layer can be refused although it matches, if the two sides have created its sublayers of one shape in different orders. Its names and roles are those of a swap.
+**Cost:** Under Keras 2, a partly frozen custom layer can be refused although it matches, if the two sides have created its sublayers of one shape in different orders. Its names and roles are those of a swap. The check is quadratic in such sublayers: with 1,600 of them, a model tester measured 8 to 11 s per round instead of 1.2 s.
 
 **Tests:** `test_layers_with_explicit_numbers_in_another_order_are_refused_unless_skipped`, and `test_a_numbered_layer_that_freezing_has_moved_is_refused` with a stand-in for a layer of Keras 2.
 
