@@ -63,6 +63,15 @@ impl ReadMonitor {
 mod tests {
     use super::*;
 
+    /// After a failure, the leader chooses another holder, which has measured no read yet.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "known issue: the first slow read of a holder fails its fold")]
+    async fn known_issue_first_slow_read_of_a_holder_succeeds() {
+        let monitor = ReadMonitor::new(1, Arc::default());
+        let result = monitor.wait_for_reads(sleep(Duration::from_secs(6))).await;
+        result.expect("known issue: the first slow read of a holder fails its fold");
+    }
+
     #[tokio::test(start_paused = true)]
     async fn timeout_applies_to_each_read_and_follows_the_longest_of_its_round() {
         let longest_read = Arc::<LongestRead>::default();
