@@ -29,4 +29,4 @@ A model tester found two swaps that this check missed, since it removed every nu
 
 ## Open
 
-Two unnamed sublayers of one shape that a custom layer or model creates in the other order have the same names, shapes and roles at each position as the right ones. The model has nothing that shows the swap. `test_known_issue_unnamed_layers_in_another_order_are_refused` shows it.
+Two unnamed sublayers of one shape that a custom layer or model creates in the other order have the same names, shapes and roles at each position as the right ones. The model has nothing that shows the swap. A model tester showed the same for layers that are explicitly called `dense_1` and `dense_2`, and for unnamed ones within named Functional submodels, whose names are in no path of a variable. `test_known_issue_unnamed_layers_in_another_order_are_refused` shows it.
