@@ -181,3 +181,6 @@ The same reviewer read the others' changes up to `dcc420f`:
 | `folding.rs`, the known issue of a hung holder | Deleted. It tested the scheduler's timeout, and the fix is at the holder, with a fault test |
 | `hostile_load.rs`, `client/failover.rs` | As strict, with a further test each |
 | `test_base_statistics.py`, `test_keras.py` | Stricter: two known issues are plain tests, with more cases |
+
+Up to `e6e4884`, the tests of three undone fixes in `cluster_restarts.rs`, `failing_disks.rs` and `power_losses.rs` became known issues. `old_volumes_do_not_replace_the_absent_member_*` still requires the error
+to name the member, but no longer the round. `a_new_session_asks_a_second_coordinator_at_once` is stricter, since it no longer passes by reaching the rate limit.

@@ -15,11 +15,13 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [After an eviction, a refused submission became `late`](false-late-after-eviction.md)
 - [A `FlaxLayer` published a negative variance](flax-layer-publishes-negative-variance.md)
 - [The scale of a Keras float8 layer was published as 0](float8-scale-is-published-as-zero.md)
+- [A holder with hung reads got the timeout of a thin link](hung-holder-gets-the-thin-link-timeout.md)
 - [A Keras variable that is neither trained nor a statistic kept its initial value](keras-state-keeps-initial-value.md)
 - [Keras variables with equal shapes were swapped](keras-variables-are-swapped.md)
 - [A replacement under a lying leader lost the last rounds, or a confirmed order](last-rounds-at-replaced-member.md)
 - [A bank that had lost its saved submission got `commitment_conflict`](lost-submission-conflicts.md)
 - [A retained proof that every node had misread once was deleted](misread-proof-is-deleted.md)
+- [A bank that started at an evicted coordinator stayed there](new-session-at-evicted-coordinator.md)
 - [A newcomer refused the state of an eviction, and accused the honest leader](newcomer-refuses-the-state-of-an-eviction.md)
 - [A volume that had missed an eviction was not read, even as the only copy](old-volume-was-not-read.md)
 - [One bank in 20 poisoned running statistics, and rare features were clipped](one-bank-poisons-running-statistics.md)
@@ -47,6 +49,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [An export passes without its signature](open-unsigned-export-passes.md)
 - [One key holder decides too much, or too little, about a mask](open-wrong-mask.md)
 - [A hacked holder could spend an honest ingest node's budget](padding-spends-honest-budget.md)
+- [The ranks of one bank ended each other's upload](ranks-preempt-each-others-upload.md)
 - [Faults of an eviction after several lost disks](restart-after-lost-disks.md)
 - [Restored machine votes before its peers answer](restored-machine-votes-before-its-peers-answer.md)
 - [`Model.save` changed a module that was loaded from its file](save-rewrites-a-mapped-file.md)
@@ -130,7 +133,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A disk that was full for a moment ended the bank's loop](full-disk-ends-loop.md)
 - [The history had gaps, and ended early](history-gaps.md)
 - [A hung disk accumulates writes](hung-disk-accumulates-writes.md)
-- [A holder with hung reads got the timeout of a thin link](hung-holder-gets-the-thin-link-timeout.md)
 - [A hung disk of one ingest node paused the body window](hung-ingest-disk-pauses-body-window.md)
 - [Hung ingest disks get banks refused](hung-ingest-disks-refuse-banks.md)
 - [Hung leader disk](hung-leader-disk.md)
@@ -158,7 +160,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A column that all banks began to fill ruined the model](new-column-ruins-the-model.md)
 - [A member with a new disk admitted an evicted coordinator](new-disk-admits-an-evicted-coordinator.md)
 - [A coordinator with an old or empty data directory and a full disk exited at each start](new-log-on-a-full-disk.md)
-- [A bank that started at an evicted coordinator stayed there](new-session-at-evicted-coordinator.md)
 - [A coordinator that started without a majority never raised `no_leader`](no-alarm-after-a-start-without-majority.md)
 - [No successor with one member down](no-successor-with-one-member-down.md)
 - [A request for an expired blob timed out while a node was down](not-found-was-never-final.md)
@@ -179,7 +180,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A syntax error on the `proxy` line printed the password](proxy-password-in-error.md)
 - [A quarter of the banks made the step 6.25 times as long](quarter-of-the-banks-sets-the-step-gain.md)
 - [Raising `class_floor` made every export invalid](raised-class-floor-invalidates-exports.md)
-- [The ranks of one bank ended each other's upload](ranks-preempt-each-others-upload.md)
 - [A rare feature lost its variance if its owner skipped rounds](rare-feature-decays-without-its-owner.md)
 - [A read error deleted a saved submission](read-error-deletes-submission.md)
 - [Readers of stored models each loaded a copy](readers-load-copies-of-models.md)
