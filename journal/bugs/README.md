@@ -16,6 +16,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A `FlaxLayer` published a negative variance](flax-layer-publishes-negative-variance.md)
 - [The scale of a Keras float8 layer was published as 0](float8-scale-is-published-as-zero.md)
 - [A holder with hung reads got the timeout of a thin link](hung-holder-gets-the-thin-link-timeout.md)
+- [An intact file stayed set aside after a wrong read](intact-file-stays-set-aside.md)
 - [A Keras variable that is neither trained nor a statistic kept its initial value](keras-state-keeps-initial-value.md)
 - [Keras variables with equal shapes were swapped](keras-variables-are-swapped.md)
 - [A replacement under a lying leader lost the last rounds, or a confirmed order](last-rounds-at-replaced-member.md)
@@ -41,6 +42,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A restored cluster repeats the warm-up, and so discards the momentum](open-restore-repeats-the-warm-up.md)
 - [A returning coordinator can fill its own disk](open-returning-coordinator-fills-its-disk.md)
 - [An upload stays on a second slow path](open-second-slow-path.md)
+- [A leader ignores a SIGTERM during an eviction](open-signal-lost-during-eviction.md)
 - [A site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
 - [A round may not end if every site's link is too thin](open-thin-links-stall-a-round.md)
 - [Two diverged banks of ten set the running statistics](open-two-diverged-banks-set-the-statistics.md)
@@ -139,7 +141,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [After an eviction, running ingest nodes missed revocations](ingest-nodes-miss-revocations.md)
 - [`identity install` copied a private key into a public file](install-exposes-a-private-key.md)
 - [`setup install` silently skipped the format](install-skips-the-format.md)
-- [An intact file stayed set aside after a wrong read](intact-file-stays-set-aside.md)
 - [An interrupted export made the previous one invalid](interrupted-export-damaged-the-previous.md)
 - [`keep_statistics` survived `operator load-model` on three paths](kept-statistics-outlast-a-replacement.md)
 - [A frozen Keras variable became a running statistic](keras-frozen-variable-is-averaged.md)

@@ -9,3 +9,7 @@
   In the first version, a start hashed a corrupt frozen file once per retained model, which a second tester showed.
 - **Tests.** `start_reads_a_corrupt_frozen_file_twice_at_most`, `blob_files::tests::*_recovers_an_intact_file_that_was_set_aside`, `manifest_that_is_read_with_a_wrong_bit_keeps_its_frozen_file`.
 - **Cost.** A file that is really corrupt is hashed again each time, until a peer's copy replaces it or its blob expires.
+
+## Beside a corrupt trained file
+
+Found by a model tester, and **open**, without a test. A start checks a frozen file that was set aside against one arbitrary version. If that version's trained file is corrupt, the frozen file stays set aside. An export from the only survivor then had no model, after 3 of 14 starts; before the fix, after 7 of 7.

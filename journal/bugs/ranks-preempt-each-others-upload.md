@@ -19,3 +19,5 @@
 ## Open
 
 The processes that stop waiting select no successor, so they can end each other's uploads again. `known_issue_one_process_succeeds_a_stalled_holder` shows it.
+
+A third model tester found two costs with ranks on unequal links, which have no test. With `silence_timeout = "1s"`, a holder at 0.5 Mbit/s, and a rank at 20 that submits 0.6 s before the deadline, the bank got `body_missing` in 3 of 3 runs, and a receipt without the lock: the 2 s count from the waiter's arrival. And a holder at 1.2 Mbit/s can keep the upload, so the receipt takes 15 to 17 s instead of 1 to 3. The lock stays, since the old bug needed neither unequal links nor a setting.

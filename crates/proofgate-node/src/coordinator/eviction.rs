@@ -52,8 +52,8 @@ use crate::{
     history::record_interrupted_rounds,
     node::{Node, Tasks, check_not_revoked, run_blocking, to_retry},
     raft::{
-        AppliedState, check_cluster, load_restart, replay_earlier_log, replay_stored_log,
-        restore_logged_receipts, store_restart,
+        AppliedState, check_cluster, load_restart, replay_stored_log, restore_logged_receipts,
+        store_restart,
     },
     rpc::{GetRestart, GetRestartOrder},
     schema,
@@ -136,21 +136,6 @@ fn store_suspended_state(node: &Node, state: &ClusterState) -> io::Result<()> {
     write_durably(&get_suspension_path(node), &[&bytes])
 }
 
-/// Returns the state of a log from before the last eviction, if `state` is empty. It may be the only copy of its
-/// rounds, so an export reads it. An eviction must not: it names expired rounds, and hides the lack of later ones.
-async fn load_earlier_state(
-    node: &Node,
-    signer: &StoredSigner,
-    state: &ClusterState,
-) -> Option<ClusterState> {
-    let epoch = get_recorded_epoch(signer);
-    let is_empty = state.certificates.is_empty() && state.operator_chain.get_orders().is_empty();
-    (is_empty && epoch > 0).then_some(())?;
-    (replay_earlier_log(node, epoch).await)
-        .inspect_err(|error| tracing::warn!(%error, "cannot read the logs that were set aside"))
-        .ok()?
-}
-
 /// Serves the eviction and the certified rounds, until it completes or a signal arrives.
 pub(super) async fn run_suspended(
     node: Arc<Node>,
@@ -158,13 +143,12 @@ pub(super) async fn run_suspended(
     mut state: ClusterState,
 ) -> anyhow::Result<()> {
     restore_logged_receipts(&node, &mut state);
-    let earlier = load_earlier_state(&node, &signer, &state).await;
+    node.monitor
+        .raise_alarm("suspended", SUSPENSION_CAUSE.to_owned());
     let applied = Arc::new(AppliedState::new(state, 0));
     let signer = LocalSigner::new(signer, node.clone(), applied.clone());
     let mut tasks = Tasks::default();
     let evictor = Evictor::start(&node, &applied, signer, true, &mut tasks)?;
-    let applied = earlier.map_or(applied, |state| Arc::new(AppliedState::new(state, 0)));
-    let exclusions = applied.read().roster.exclusions.clone();
     let router = SuspendedReads::open(&node, &applied)?.add_routes(Router::new());
     let router = (evictor.add_routes(router)).suspend_other_routes(SUSPENSION_CAUSE);
     let guard = AccessGuard {
@@ -173,10 +157,7 @@ pub(super) async fn run_suspended(
         sources: None,
     };
     let router = guard.add_to(router);
-    let authorize = move |peer: &Peer| {
-        check_not_revoked(&exclusions, peer)?;
-        evictor.authorize_peer(peer)
-    };
+    let authorize = move |peer: &Peer| evictor.authorize_peer(peer);
     tasks.serve(&node, node.bind_listener()?, router, authorize);
     node.run_until_signal(&mut tasks).await
 }

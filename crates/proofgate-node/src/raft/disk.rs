@@ -92,28 +92,6 @@ pub(crate) async fn replay_stored_log(node: &Node, min_epoch: u32) -> anyhow::Re
     Ok(disk.state_machine.applied.read().clone())
 }
 
-/// Returns the applied state of the latest set-aside log from before `epoch`. It changes no file.
-pub(crate) async fn replay_earlier_log(
-    node: &Node,
-    epoch: u32,
-) -> anyhow::Result<Option<ClusterState>> {
-    let data_directory = &node.config.data_directory;
-    let get_epoch = |disk: &IntactDisk| disk.state_machine.applied.read().get_epoch();
-    let latest = list_file_names(data_directory)?
-        .into_iter()
-        .filter(|name| name.starts_with(SET_ASIDE_PREFIX))
-        .filter_map(|name| IntactDisk::read(node, &data_directory.join(name), 0).ok())
-        .filter(|disk| get_epoch(disk) < epoch)
-        .max_by_key(|disk| (get_epoch(disk), disk.get_rank().1));
-    let Some(mut disk) = latest else {
-        return Ok(None);
-    };
-    let entries = (disk.log).list_applied_entries(disk.state_machine.get_meta().last_log_id);
-    let entries = entries.into_iter().map(|entry| Ok((entry, None)));
-    disk.state_machine.apply(stream::iter(entries)).await?;
-    Ok(Some(disk.state_machine.applied.read().clone()))
-}
-
 /// Completes the receipts of the suspended `state` with the signatures in the stored log. A leader answers a bank
 /// once a majority has stored those, which is before the followers apply them.
 pub(crate) fn restore_logged_receipts(node: &Node, state: &mut ClusterState) {

@@ -135,16 +135,6 @@ impl StoredLog {
         })
     }
 
-    /// Lists the entries after `applied` that the coordinator is known to have applied.
-    pub fn list_applied_entries(&self, applied: Option<LogId>) -> Vec<Entry> {
-        let get_index = |log_id: Option<LogId>| log_id.map(|it| it.index);
-        let entries = self.log.entries.values().filter(|entry| {
-            let index = Some(entry.log_id.index);
-            get_index(applied) < index && index <= get_index(self.log.metadata.committed)
-        });
-        entries.cloned().collect()
-    }
-
     /// Opens the log for writing. It must hold every write that `counter` has counted.
     pub fn open(
         self,

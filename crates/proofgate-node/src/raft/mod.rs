@@ -35,9 +35,7 @@ mod write_counter;
 
 pub(crate) use applied::AppliedState;
 pub use disk::has_had_log;
-pub(crate) use disk::{
-    format_disk, replay_earlier_log, replay_stored_log, restore_logged_receipts,
-};
+pub(crate) use disk::{format_disk, replay_stored_log, restore_logged_receipts};
 pub(crate) use progress::ReplicationTargets;
 pub(crate) use replica::Replica;
 pub(crate) use restart::{check_cluster, load_restart, store_restart};

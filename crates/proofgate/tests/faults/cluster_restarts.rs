@@ -238,13 +238,6 @@ async fn restart_on_old_volumes(cluster: &Cluster) -> bool {
 }
 
 #[tokio::test]
-async fn suspended_member_serves_the_only_copy_from_a_volume_that_missed_a_restart() {
-    let cluster = Cluster::start(Setup::new(3, 0)).await;
-    restart_on_old_volumes(&cluster).await;
-    wait_for_stored_rounds(&cluster, cluster.list_coordinators()[0], &[1, 2, 3]).await;
-}
-
-#[tokio::test]
 #[should_panic(expected = "known issue: no restart on old volumes")]
 async fn known_issue_restart_fails_on_volumes_that_missed_a_restart() {
     let cluster = Cluster::start(Setup::new(3, 0)).await;
@@ -272,8 +265,6 @@ async fn old_volumes_do_not_replace_the_absent_member_that_has_the_last_round() 
     let error = restart_cluster(&cluster).await.unwrap_err();
     let expected = format!("{} did not answer", members[2]);
     assert!(error.contains(&expected), "{error}");
-    // An export reads the suspended members.
-    wait_for_stored_rounds(&cluster, members[0], &[1]).await;
     cluster.start_nodes(&members[2..]);
     restart_cluster(&cluster).await.unwrap();
     round.expect_receipts(&submissions).await;
