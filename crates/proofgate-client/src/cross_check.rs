@@ -42,7 +42,6 @@ impl Session {
             min_round: 0,
             wait_ms: 0,
             committee_version: self.get_committees().get_latest().version,
-            protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
         };
         let state = self.0.clone();
         tokio::spawn(async move {

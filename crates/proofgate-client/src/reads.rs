@@ -103,7 +103,6 @@ impl Session {
             min_round,
             wait_ms: schedule.get_wait_ms(),
             committee_version: self.get_committees().get_latest().version,
-            protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
         };
         let mut info = self
             .call_coordinators(request, schedule, |info| {
@@ -335,10 +334,7 @@ impl Session {
                 .map_err(AnswerError::UnsignedAnnouncement),
             Err(_) => Ok(()),
         };
-        let request = GetAnnouncement {
-            round,
-            protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
-        };
+        let request = GetAnnouncement { round };
         match self
             .call_coordinators(request, Schedule::IMMEDIATE, check)
             .await?

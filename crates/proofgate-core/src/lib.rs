@@ -49,8 +49,8 @@ pub use registry::{NodeRegistry, Registration};
 pub use settings::{MIN_VERDICT_SITES, RangeError, RoundSettings};
 pub use signed::{BankSigned, Endorsed, SignatureError, Signed, Statement};
 pub use statements::{
-    AbortReason, Announcement, BANK_PROTOCOL_VERSION, BlobRef, Certificate, ModelState,
-    Publication, Replacement, RoundResult, derive_parameters, list_segment_bounds,
+    AbortReason, Announcement, BlobRef, Certificate, ModelState, Publication, Replacement,
+    RoundResult, derive_parameters, list_segment_bounds,
 };
 pub use submission::{Body, Commitment, Header, Participant, Participants, Submission};
 pub use violation::Violation;

@@ -154,16 +154,7 @@ impl Statement for Announcement {
     }
 }
 
-/// The version of the protocol that banks of this release implement. Those of release 0.2 state
-/// none, and those of 0.3 state 2. It is also the latest version of the training rules that they know.
-pub const BANK_PROTOCOL_VERSION: u32 = 3;
-
 impl Announcement {
-    /// Returns whether a bank that states `protocol_version` can decode this announcement and take part.
-    pub fn admits_protocol_version(&self, protocol_version: u32) -> bool {
-        self.plan.get_required_version() <= protocol_version.max(1)
-    }
-
     /// Returns the report and the next profile for `aggregate`. `settings` and `model` are the round's, and
     /// `model_round` is the result of [`derive_model_round`](crate::state::derive_model_round).
     pub fn evaluate_sum(

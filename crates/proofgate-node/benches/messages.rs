@@ -77,7 +77,6 @@ fn main() {
         min_round: 1_000,
         wait_ms: 30_000,
         committee_version: 1,
-        protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
     };
     print_row::<schema::GetRound, _, _>("GetRound", &request, &(1_000u64, 30_000u32, 1u32));
 

@@ -344,9 +344,7 @@ impl LeaderConnection {
                 round_trip_ms: self.round_trip.lock().get_minimum_ms(),
                 is_record_failing: self.node.monitor.is_record_failing(),
                 alarms: self.node.monitor.list_alarms(),
-                // The version 0 makes the leader send the exclusions and the keys again.
                 exclusions_version: (self.exclusions.read().as_ref())
-                    .filter(|_| !self.lacks_client_keys())
                     .map_or(0, |(version, _)| *version),
             };
             tokio::select! {
@@ -484,9 +482,7 @@ impl LeaderConnection {
             *self.client_keys.write() = response.client_keys.into_iter().collect();
             *self.exclusions.write() = response.exclusions;
             // The command of a revocation waits until every node has confirmed it.
-            if !self.lacks_client_keys() {
-                self.refresh.notify_one();
-            }
+            self.refresh.notify_one();
         }
         let replace_leader = |known: &mut Option<_>| known.replace(leader.clone()) != Some(leader);
         if self.leader.send_if_modified(replace_leader) {

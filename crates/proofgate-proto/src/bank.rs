@@ -64,8 +64,6 @@ pub struct GetRound {
     pub wait_ms: u32,
     /// The version of the latest committee that the caller knows.
     pub committee_version: u32,
-    /// The caller's [`BANK_PROTOCOL_VERSION`](proofgate_core::BANK_PROTOCOL_VERSION); 0 in release 0.2.
-    pub protocol_version: u32,
 }
 
 /// The state of the cluster, as a bank needs it.
@@ -165,10 +163,7 @@ pub struct HasLeftUnsealed {
 
 /// Asks for the operators' chain, oldest order first. This is a linearizable read.
 #[derive(Clone, Debug)]
-pub struct ListOrders {
-    /// The caller's [`BANK_PROTOCOL_VERSION`](proofgate_core::BANK_PROTOCOL_VERSION); 0 in release 0.2.
-    pub protocol_version: u32,
-}
+pub struct ListOrders;
 
 /// Asks for the digest and, if decided, the outcome of each of the caller's headers in a round.
 /// This is a linearizable read.
@@ -246,8 +241,6 @@ pub struct ListCertificates {
 pub struct GetAnnouncement {
     /// The round.
     pub round: u64,
-    /// The caller's [`BANK_PROTOCOL_VERSION`](proofgate_core::BANK_PROTOCOL_VERSION); 0 in releases 0.2 and 0.3.
-    pub protocol_version: u32,
 }
 
 /// Reads the commitment and the proof of a submission in a round with `retain_proofs`.

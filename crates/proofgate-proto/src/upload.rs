@@ -89,9 +89,6 @@ pub struct Credit {
     pub received_bytes: u64,
     /// For how long the node has been waiting for the sender's next byte.
     pub idle_ms: u32,
-    /// Whether the chunks begin at `start_offset`, without the eager bytes. It confirms [`Upload::awaits_credit`],
-    /// which a node of release 0.3 ignores.
-    pub omits_eager_bytes: bool,
 }
 
 proofgate_core::include_conversions!("upload");

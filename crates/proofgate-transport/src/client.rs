@@ -387,6 +387,7 @@ fn send_request<R: Rpc>(
     let headers = uri.build().and_then(|uri| {
         Request::post(uri)
             .header(header::CONTENT_TYPE, wire::CONTENT_TYPE)
+            .header(wire::PROTOCOL_VERSION_HEADER, wire::PROTOCOL_VERSION)
             .header(header::TE, "trailers")
             .body(())
     });

@@ -50,6 +50,7 @@ pub use server::{Authorizer, serve};
 pub use socket::{bind, is_bbr_available, raise_open_file_limit, tune_socket};
 pub use tonic::{Code, Status};
 pub use upload::{CHUNK_BYTES, ChunkReader, InterimSender, MAX_CHUNK_BYTES, split_into_chunks};
+pub use wire::{PROTOCOL_VERSION, PROTOCOL_VERSION_HEADER};
 
 /// A remote procedure, implemented by its request type.
 pub trait Rpc: Sized + Send + Sync + 'static {

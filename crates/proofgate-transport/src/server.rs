@@ -276,7 +276,7 @@ impl Server {
                 Some(Err(error)) => return error.into(),
                 None => return "closed by the peer".into(),
             };
-            match self.admit_request(session, request.uri().path()) {
+            match self.admit_request(session, &request) {
                 Ok((route, permit)) => {
                     let reader = MessageReader::new(request.into_body());
                     let caller = Caller {
@@ -306,8 +306,12 @@ impl Server {
     fn admit_request(
         &self,
         session: &Session,
-        path: &str,
+        request: &http::Request<h2::RecvStream>,
     ) -> Result<(&Route, RequestPermit), Status> {
+        let (role, path) = (session.peer.principal.role, request.uri().path());
+        if matches!(role, Role::Bank | Role::Operator) {
+            crate::wire::check_protocol_version(request.headers())?;
+        }
         let Some(route) = self.router.routes.get(path) else {
             let server = self.identity.get_principal();
             return Err(match self.router.suspension {
@@ -317,7 +321,6 @@ impl Server {
                 )),
             });
         };
-        let role = session.peer.principal.role;
         if !route.roles.contains(&role) {
             let message = format!("the role {} may not call {path}", role.as_str());
             return Err(Status::permission_denied(message));

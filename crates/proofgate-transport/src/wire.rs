@@ -11,6 +11,10 @@ use tonic::Status;
 use crate::{Rpc, inbox::Inbox};
 
 pub(crate) const CONTENT_TYPE: HeaderValue = HeaderValue::from_static("application/grpc+proto");
+/// The version of the protocol that this release implements, and the minimum for a bank or an operator.
+pub const PROTOCOL_VERSION: u32 = 4;
+/// The request header that holds the caller's [`PROTOCOL_VERSION`].
+pub const PROTOCOL_VERSION_HEADER: &str = "proofgate-protocol";
 pub(crate) const MAX_HEADER_BYTES: u32 = 16 * 1024;
 const PREFIX_BYTES: usize = 5;
 
@@ -54,6 +58,17 @@ impl MessageLimit {
 
     fn describe_defect(self, defect: impl std::fmt::Display) -> Status {
         Status::invalid_argument(format!("the {} of {} is {defect}", self.kind, self.path))
+    }
+}
+
+/// Refuses a request whose `headers` state no version of at least [`PROTOCOL_VERSION`].
+pub(crate) fn check_protocol_version(headers: &HeaderMap) -> Result<(), Status> {
+    let header = headers.get(PROTOCOL_VERSION_HEADER);
+    match header.and_then(|value| value.to_str().ok()?.parse().ok()) {
+        Some(PROTOCOL_VERSION..) => Ok(()),
+        _ => Err(Status::unimplemented(format!(
+            "this program is too old for the cluster, which requires protocol version {PROTOCOL_VERSION}; upgrade proofgate to release 0.5 or later"
+        ))),
     }
 }
 

@@ -12,14 +12,10 @@ use super::error::AuditError;
 
 const MAGIC: &[u8] = b"PGAUDIT";
 
-pub(super) const FORMAT_VERSION: u8 = 4;
+pub(super) const FORMAT_VERSION: u8 = 5;
 
-/// The same encoding, with only the orders and the plans that release 0.3 can audit.
-const RELEASE_0_3_FORMAT_VERSION: u8 = 3;
-const RELEASE_0_3_PROTOCOL_VERSION: u32 = 2;
-
-/// The same encoding, with only the orders that release 0.2 reads. That release refuses any other bundle by its version.
-const RELEASE_0_2_FORMAT_VERSION: u8 = 2;
+/// Bundles have had one encoding since this version. A later one only allows further orders and plans.
+const FIRST_CURRENT_ENCODING_VERSION: u8 = 2;
 
 /// The fields of an [`AuditBundle`] in version 1.
 type BundleV1 = (
@@ -62,19 +58,7 @@ pub struct PublishedData {
 impl AuditBundle {
     /// Returns the contents of a bundle file.
     pub fn encode(&self) -> Vec<u8> {
-        let admits_protocol_version = |version| {
-            let mut operations = self.orders.iter().map(|order| &order.statement.operation);
-            operations.all(|operation| operation.admits_protocol_version(version))
-                && self.announcement.statement.admits_protocol_version(version)
-        };
-        let version = if admits_protocol_version(0) {
-            RELEASE_0_2_FORMAT_VERSION
-        } else if admits_protocol_version(RELEASE_0_3_PROTOCOL_VERSION) {
-            RELEASE_0_3_FORMAT_VERSION
-        } else {
-            FORMAT_VERSION
-        };
-        [MAGIC, &encoding::encode_versioned(version, self)].concat()
+        [MAGIC, &encoding::encode_versioned(FORMAT_VERSION, self)].concat()
     }
 
     /// Decodes the output of [`Self::encode`], without verifying it.
@@ -88,7 +72,7 @@ impl AuditBundle {
             publication,
         };
         let version = match payload.first() {
-            Some(&version @ (RELEASE_0_2_FORMAT_VERSION | RELEASE_0_3_FORMAT_VERSION)) => version,
+            Some(&version @ FIRST_CURRENT_ENCODING_VERSION..FORMAT_VERSION) => version,
             _ => FORMAT_VERSION,
         };
         encoding::decode_upgraded(version, payload, upgrade)

@@ -24,9 +24,6 @@ use crate::{
     failover::{Schedule, compute_backoff},
 };
 
-const LIST_ORDERS: ListOrders = ListOrders {
-    protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
-};
 const CONCURRENT_PROOF_COUNT: usize = 4;
 const PROOF_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const PROOF_TIMEOUT: Duration = Duration::from_secs(30);
@@ -94,7 +91,7 @@ impl Session {
 
     /// Returns the operators' chain, oldest order first, without verifying it.
     pub async fn list_orders(&self) -> Result<Vec<Arc<Signed<Order>>>, Error> {
-        self.call_coordinators(LIST_ORDERS, Schedule::BULK, |_| Ok(()))
+        self.call_coordinators(ListOrders, Schedule::BULK, |_| Ok(()))
             .await
     }
 
@@ -104,7 +101,7 @@ impl Session {
         let (coordinators, committees) = (self.list_coordinators(None), self.get_committees());
         let attempts: Vec<_> = (coordinators.iter())
             .map(|(_, endpoint)| {
-                (self.0.client).call(endpoint, LIST_ORDERS, self.0.timeouts.request)
+                (self.0.client).call(endpoint, ListOrders, self.0.timeouts.request)
             })
             .collect();
         let chains = call_hedged(attempts, coordinators.len() / 2 + 1, Duration::ZERO).await;

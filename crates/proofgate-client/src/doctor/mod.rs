@@ -166,7 +166,6 @@ impl Checker {
             min_round: 0,
             wait_ms: 0,
             committee_version: session.get_committees().get_latest().version,
-            protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
         };
         let coordinators = self.list_reachable(&self.list_coordinators());
         let mut answers =

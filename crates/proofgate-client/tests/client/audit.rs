@@ -59,20 +59,14 @@ async fn an_honest_round_passes_after_a_round_trip_through_a_file() {
 }
 
 #[tokio::test]
-async fn a_bundle_has_the_version_of_the_earliest_release_that_reads_its_orders() {
-    let mut bundle = Fixture::create().await.bundle;
-    let mut order = Signed::clone(&bundle.orders[0]);
-    for (operation, expected_version) in [
-        (state::Operation::Pause, 2),
-        (state::Operation::SetSizes(None), 3),
-        (state::Operation::Configure(Default::default()), 4),
-        (state::Operation::RestateRevokedKeys(Default::default()), 4),
-    ] {
-        order.statement.operation = operation;
-        bundle.orders = vec![Arc::new(order.clone())];
-        let bytes = bundle.encode();
-        assert_eq!(bytes[b"PGAUDIT".len()], expected_version);
-        assert_eq!(AuditBundle::decode(&bytes).unwrap(), bundle);
+async fn a_bundle_is_written_as_version_5_and_read_from_version_2_on() {
+    let bundle = Fixture::create().await.bundle;
+    let mut bytes = bundle.encode();
+    assert_eq!(bytes[b"PGAUDIT".len()], 5);
+    for version in 2..=6 {
+        bytes[b"PGAUDIT".len()] = version;
+        let expected = (version <= 5).then_some(&bundle);
+        assert_eq!(AuditBundle::decode(&bytes).ok().as_ref(), expected);
     }
 }
 

@@ -89,45 +89,6 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// Returns whether a bank that states `protocol_version` can audit the rounds after this operation.
-    pub fn admits_protocol_version(&self, protocol_version: u32) -> bool {
-        match self {
-            _ if protocol_version == 0 => self.admits_unversioned_banks(),
-            // Release 0.3 gave these callers settings of any version. No release's auditor states 1.
-            Self::Configure(_) | Self::Upgrade(_) if protocol_version == 1 => true,
-            Self::Configure(settings) => settings.training.get_version() <= protocol_version,
-            Self::Upgrade(upgrade) => upgrade.settings.training.get_version() <= protocol_version,
-            Self::RevokeNonMember(_) | Self::RecordRefusal { .. } | Self::RestateRevokedKeys(_) => {
-                protocol_version >= 3
-            }
-            _ => true,
-        }
-    }
-
-    /// Returns whether a bank of release 0.2 can decode this operation.
-    pub fn admits_unversioned_banks(&self) -> bool {
-        use Operation::*;
-        match self {
-            Configure(settings) => settings.training.version.is_none(),
-            Upgrade(upgrade) => upgrade.settings.training.version.is_none(),
-            LoadModel { .. }
-            | Enroll(_)
-            | RotateKey(..)
-            | Revoke(_)
-            | Drain(_)
-            | Undrain(_)
-            | ReplaceCoordinator { .. }
-            | Pause
-            | Resume { .. }
-            | Abort { .. }
-            | Register(_)
-            | AddOperator(_)
-            | AddCoordinator(_)
-            | Evict(_) => true,
-            _ => false,
-        }
-    }
-
     /// Creates the operation that loads `model` and `optimizer_state`.
     pub fn from_model(model: &Model, optimizer_state: &OptimizerState) -> Result<Self, ModelError> {
         Ok(Self::LoadModel {

@@ -108,12 +108,6 @@ impl ClusterState {
         find_due_replacement(self.operator_chain.get_orders(), &self.certificates)
     }
 
-    /// Returns whether an operator has ever ordered a replacement.
-    pub fn has_replacement_order(&self) -> bool {
-        let mut orders = self.operator_chain.get_orders().iter();
-        orders.any(|order| matches!(order.statement.operation, Operation::ReplaceModel(_)))
-    }
-
     /// Lists the replacements in the certificates and in the round in progress, oldest first.
     pub(super) fn list_replacements(&self) -> impl DoubleEndedIterator<Item = Replacement> {
         let current = self.round.iter().flat_map(|round| &round.certificate);

@@ -394,20 +394,6 @@ fn orders_charters_and_refusals_are_frozen() {
 }
 
 #[test]
-fn order_that_release_0_3_cannot_decode_needs_protocol_version_3() {
-    let list_admissions = |operation: state::Operation| {
-        [0, 2, BANK_PROTOCOL_VERSION].map(|version| operation.admits_protocol_version(version))
-    };
-    let revocation = state::Operation::RevokeNonMember(CoordinatorId(5));
-    assert_eq!(list_admissions(revocation), [false, false, true]);
-    let restatement = state::Operation::RestateRevokedKeys(Default::default());
-    assert_eq!(list_admissions(restatement), [false, false, true]);
-    let removal = state::Operation::SetSizes(None);
-    assert_eq!(list_admissions(removal), [false, true, true]);
-    assert_eq!(list_admissions(state::Operation::Pause), [true; 3]);
-}
-
-#[test]
 fn every_order_is_logged_in_a_field_that_release_0_3_refuses() {
     const LAST_FIELD_OF_RELEASE_0_3: u8 = 9;
     let mut cluster = Cluster::configure(&create_consortium(4));

@@ -182,7 +182,6 @@ impl Receiver {
             start_offset: written_bytes,
             written_bytes,
             limit: written_bytes,
-            omits_eager_bytes: transfer.omits_eager_bytes,
             ..Credit::default()
         };
         let Some(mut writer) = self.writer.take() else {
@@ -194,7 +193,7 @@ impl Receiver {
         // A small body is always sent whole.
         let retention = (self.origin == Origin::Bank && length > EAGER_BYTES)
             .then(|| (self.entry.clone(), bodies.resources.budget.clone()));
-        let eager_count = EAGER_BYTES * usize::from(!transfer.omits_eager_bytes);
+        let eager_count = EAGER_BYTES * usize::from(!transfer.awaits_credit);
         let mut assembler = BlockAssembler::new(self.record.clone(), retention, eager_count);
         let start_offset = assembler.start_offset as u64;
         credit.start_offset = start_offset;

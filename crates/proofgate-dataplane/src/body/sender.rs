@@ -195,22 +195,19 @@ pub async fn call_upload(
     (client.exchange(target, request, chunks, Duration::MAX, observe)).await
 }
 
-/// Yields the eager bytes, unless the node omits them, and then the bytes that `credits` ask for.
+/// Yields the eager bytes, unless `request` awaits credit, and then the bytes that `credits` ask for.
 fn stream_chunks<R: BodyReader>(
     reader: R,
     request: &Upload,
     credits: watch::Receiver<Option<Credit>>,
 ) -> impl Stream<Item = Bytes> + Send + use<R> {
-    let (length, awaits_credit) = (request.length as usize, request.awaits_credit);
+    let length = request.length as usize;
+    let eager_count = EAGER_BYTES.min(length) * usize::from(!request.awaits_credit);
     let state = (reader, credits, 0, Bytes::new());
     stream::unfold(
         state,
         move |(mut reader, mut credits, mut offset, mut unsent)| async move {
-            let mut limit = EAGER_BYTES.min(length);
-            if awaits_credit && (*credits.wait_for(Option::is_some).await.ok()?)?.omits_eager_bytes
-            {
-                limit = 0;
-            }
+            let mut limit = eager_count;
             if (limit..length).contains(&offset) {
                 let is_open =
                     |credit: &Credit| credit.limit > credit.start_offset.max(offset as u64);

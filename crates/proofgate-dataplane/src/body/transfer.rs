@@ -22,7 +22,7 @@ pub struct Transfer {
     statuses: InterimSender<Upload>,
     unread_limit: UnreadLimit,
     /// Whether the sender's chunks begin at the offset of the first credit.
-    pub(super) omits_eager_bytes: bool,
+    pub(super) awaits_credit: bool,
     state: Mutex<State>,
 }
 
@@ -78,7 +78,7 @@ impl Transfer {
     /// Starts to track the call of `upload`, to which `chunks` belongs.
     pub fn new(upload: &Upload, chunks: &ChunkReader) -> Self {
         Self {
-            omits_eager_bytes: upload.awaits_credit,
+            awaits_credit: upload.awaits_credit,
             statuses: chunks.get_interim_sender(),
             unread_limit: chunks.get_unread_limit(),
             state: Mutex::new(State {

@@ -57,8 +57,6 @@ pub struct Node {
     pub record: Mutex<Option<Arc<Record>>>,
     /// The latest transfer from the bank.
     transfer: Mutex<Option<Arc<Transfer>>>,
-    /// Whether it ignores `Upload::awaits_credit`, as release 0.3 does.
-    pub expects_eager_bytes: AtomicBool,
     partner: Option<Endpoint>,
     client: Client,
 }
@@ -162,7 +160,6 @@ impl Fixture {
             call_count: 0.into(),
             record: Mutex::default(),
             transfer: Mutex::default(),
-            expects_eager_bytes: false.into(),
             partner: partner.map(|partner| partner.endpoint.clone()),
             client: Client::new(&identity, None),
         });
@@ -265,11 +262,10 @@ impl Node {
 async fn handle_upload(
     node: Arc<Node>,
     peer: Peer,
-    mut upload: Upload,
+    upload: Upload,
     mut chunks: ChunkReader,
 ) -> Result<UploadStatus, Status> {
     node.call_count.fetch_add(1, SeqCst);
-    upload.awaits_credit &= !node.expects_eager_bytes.load(SeqCst);
     let transfer = Arc::new(Transfer::new(&upload, &chunks));
     let origin = if peer.principal == BANK {
         *node.transfer.lock() = Some(transfer.clone());

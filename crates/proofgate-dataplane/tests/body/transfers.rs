@@ -36,11 +36,10 @@ async fn upload_resumes_at_the_same_node_or_at_its_partner() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn upload_resumes_inside_a_block_and_omits_the_eager_bytes_if_both_sides_can() {
+async fn upload_resumes_inside_a_block_and_omits_the_eager_bytes_if_it_awaits_credit() {
     let fixture = Fixture::new(LARGE_DIMENSION);
     let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
-    for (awaits_credit, expects_eager_bytes) in [(true, false), (true, true), (false, false)] {
-        node.expects_eager_bytes.store(expects_eager_bytes, SeqCst);
+    for awaits_credit in [true, false] {
         for offset in [50_000, 200_000, BLOCK_BYTES + 50_000] {
             let submission = fixture.create_submission();
             for byte_count in [offset - 1_000, offset] {
@@ -53,7 +52,7 @@ async fn upload_resumes_inside_a_block_and_omits_the_eager_bytes_if_both_sides_c
                 .unwrap();
             assert!(node.read_whole(&submission).unwrap() == submission.body);
             // The sender reads up to one chunk beyond the eager bytes.
-            let max_repeated_count = match awaits_credit && !expects_eager_bytes {
+            let max_repeated_count = match awaits_credit {
                 true => 0,
                 false => offset.min(EAGER_BYTES + 10_007),
             };

@@ -87,19 +87,6 @@ async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<R
             is_on_roster: enrollment
                 .is_some_and(|enrollment| enrollment.first_round <= round.get_number()),
         });
-    if let Some(CurrentRound { announcement, .. }) = &current
-        && !(announcement.statement).admits_protocol_version(request.protocol_version)
-    {
-        return Err(Status::unimplemented(format!(
-            "round {} uses rules that this release of proofgate lacks; upgrade proofgate to take part",
-            announcement.statement.round
-        )));
-    }
-    if request.protocol_version == 0 && state.has_replacement_order() {
-        return Err(Status::unimplemented(
-            "an operator has replaced the model, which this release of proofgate cannot follow; upgrade proofgate to take part",
-        ));
-    }
     Ok(RoundInfo {
         committee_changes: state
             .committees
@@ -162,19 +149,7 @@ async fn get_announcement(
         Ok(round) if !round.is_endorsed(&round.announcement) => {
             Err(to_retry("a majority has not signed the announcement yet"))
         }
-        _ => {
-            // Release 0.3 has protocol version 2, but does not state it in this request.
-            let protocol_version = request.protocol_version.max(2);
-            match state.get_announcement(request.round) {
-                Ok(signed) if !signed.statement.admits_protocol_version(protocol_version) => {
-                    Err(Status::unimplemented(format!(
-                        "round {} uses rules that this release of proofgate lacks; upgrade proofgate to audit it",
-                        request.round
-                    )))
-                }
-                result => Ok(result.cloned()),
-            }
-        }
+        _ => Ok(state.get_announcement(request.round).cloned()),
     }
 }
 

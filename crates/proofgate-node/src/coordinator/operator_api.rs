@@ -95,22 +95,13 @@ async fn find_order(
 async fn list_orders(
     api: Arc<OperatorApi>,
     _: Peer,
-    request: ListOrders,
+    _: ListOrders,
 ) -> Result<Vec<Arc<Signed<Order>>>, Status> {
     if crate::failpoint::trigger("list_orders") {
         return Ok(Vec::new());
     }
     api.replica.catch_up().await?;
-    let orders = (api.applied.read().operator_chain.get_orders()).to_vec();
-    let is_readable = |order: &Arc<Signed<Order>>| {
-        (order.statement.operation).admits_protocol_version(request.protocol_version)
-    };
-    if !orders.iter().all(is_readable) {
-        return Err(Status::unimplemented(
-            "the operators' chain has orders that this release of proofgate lacks; upgrade proofgate to audit it",
-        ));
-    }
-    Ok(orders)
+    Ok(api.applied.read().operator_chain.get_orders().to_vec())
 }
 
 /// Until the upgrade, only the caller's certificate shows that it is an operator, as in version 1.

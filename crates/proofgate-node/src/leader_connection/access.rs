@@ -38,17 +38,7 @@ impl LeaderConnection {
         let now = Some(Instant::now());
         let state = self.wait_for_state(|state| state.received_at >= now).await;
         state.ok_or_else(|| to_retry("this node does not reach the leader"))?;
-        if self.lacks_client_keys() && matches!(peer.principal.role, Role::Bank | Role::Operator) {
-            return Err(to_retry(
-                "the leader has sent this node no keys of banks; it may run an earlier release",
-            ));
-        }
         check_pinned_key(&peer, self.find_key(&peer))
-    }
-
-    /// Returns whether this is a dedicated ingest node without the keys. A leader of release 0.3 sends none.
-    pub(super) fn lacks_client_keys(&self) -> bool {
-        self.node.principal.role == Role::Ingest && self.client_keys.read().is_empty()
     }
 
     /// Fails once this ingest node or verifier is revoked. It then gets no view, and learns of no other revocation.

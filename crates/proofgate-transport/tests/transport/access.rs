@@ -161,3 +161,23 @@ async fn invalid_replacement_certificate_is_ignored() {
         .await
         .unwrap();
 }
+
+#[tokio::test]
+async fn bank_or_operator_below_the_protocol_version_is_told_to_upgrade() {
+    let (consortium, server) = start_default_server();
+    for role in [Role::Bank, Role::Operator] {
+        for (version, is_refused) in [
+            (None, true),
+            (Some(3), true),
+            (Some(4), false),
+            (Some(5), false),
+        ] {
+            let client = consortium
+                .connect_raw(&server, Some(Principal::new(role, 1)))
+                .await;
+            let status = client.send_versioned_body(version, Echo::PATH, &[]).await;
+            assert_eq!(status.code() == Code::Unimplemented, is_refused, "{status}");
+            assert_eq!(status.message().contains("upgrade proofgate"), is_refused);
+        }
+    }
+}

@@ -82,7 +82,12 @@ async fn call_without_reading(
         .handshake::<_, Bytes>(socket);
     let (mut sender, connection) = handshake.await.unwrap();
     tokio::spawn(connection);
-    let request = http::Request::post(format!("https://server{path}")).body(());
+    let request = http::Request::post(format!("https://server{path}"))
+        .header(
+            proofgate_transport::PROTOCOL_VERSION_HEADER,
+            proofgate_transport::PROTOCOL_VERSION,
+        )
+        .body(());
     let (response, mut stream) = sender.send_request(request.unwrap(), false).unwrap();
     stream
         .send_data(Bytes::from_static(&[0, 0, 0, 0, 3, 10, 1, 9]), true)

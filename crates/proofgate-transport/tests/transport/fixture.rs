@@ -184,9 +184,23 @@ pub struct RawClient(pub tokio_rustls::client::TlsStream<TcpStream>);
 impl RawClient {
     /// Sends `body` without framing it, and returns the status in the response headers.
     pub async fn send_body(self, path: &str, body: &[u8]) -> Status {
+        (self.send_versioned_body(Some(proofgate_transport::PROTOCOL_VERSION), path, body)).await
+    }
+
+    /// Like [`Self::send_body`], from a caller that states `protocol_version`.
+    pub async fn send_versioned_body(
+        self,
+        protocol_version: Option<u32>,
+        path: &str,
+        body: &[u8],
+    ) -> Status {
         let (mut sender, connection) = h2::client::handshake(self.0).await.unwrap();
         tokio::spawn(connection);
-        let request = http::Request::post(format!("https://server{path}")).body(());
+        let mut request = http::Request::post(format!("https://server{path}"));
+        if let Some(version) = protocol_version {
+            request = request.header(proofgate_transport::PROTOCOL_VERSION_HEADER, version);
+        }
+        let request = request.body(());
         let (response, mut stream) = sender.send_request(request.unwrap(), false).unwrap();
         stream
             .send_data(Bytes::copy_from_slice(body), true)

@@ -54,7 +54,6 @@ async fn remaining_time_allows_for_the_commit_of_a_tick_between_distant_sites() 
         min_round: 1,
         wait_ms: 0,
         committee_version: 0,
-        protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
     };
     wait_until("1 s and seven round trips less", async || {
         let info = client.call(&endpoint, request.clone(), DURATION).await;

@@ -170,7 +170,6 @@ async fn restarted_coordinator_does_not_date_a_tick_by_its_replay() {
         min_round: 1,
         wait_ms: 0,
         committee_version: 0,
-        protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
     };
     let read_round = async || {
         client

@@ -152,7 +152,6 @@ async fn leader_that_wakes_after_publication_gives_no_stale_answer() {
             min_round: 0,
             wait_ms: 0,
             committee_version: 0,
-            protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
         };
         cluster
             .get_session(1)

@@ -28,7 +28,6 @@ pub const GET_ROUND: GetRound = GetRound {
     min_round: 0,
     wait_ms: 0,
     committee_version: 0,
-    protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
 };
 
 fn list_rpcs() -> Vec<(&'static str, &'static [Role])> {
@@ -222,7 +221,6 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                         min_round: round,
                         wait_ms,
                         committee_version,
-                        protocol_version: proofgate_core::BANK_PROTOCOL_VERSION,
                     })
                     .await,
                 connection
@@ -236,12 +234,7 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                 connection
                     .send_request(&ListCertificates { first_round: round })
                     .await,
-                connection
-                    .send_request(&GetAnnouncement {
-                        round,
-                        protocol_version: 0,
-                    })
-                    .await,
+                connection.send_request(&GetAnnouncement { round }).await,
                 connection.send_request(&GetOutcomes { round }).await,
                 connection
                     .send_request(&ReadProof {

@@ -4,11 +4,10 @@ use futures::future::try_join_all;
 use proofgate_client::{Bank, EndedRound};
 use proofgate_core::RoundSettings;
 use proofgate_model::{OptimizerKind, TrainingSettings};
-use proofgate_proto::{bank::ListOrders, get_endpoint};
 use serde_json::json;
 
 use crate::support::{
-    DIMENSION, TIMEOUT, assert_contains,
+    DIMENSION, assert_contains,
     browser::Browser,
     cluster::{TestCluster, create_settings},
     parse_principal,
@@ -106,19 +105,6 @@ async fn sizes_weight_the_model_but_not_the_report() {
         &shell.run_script("proofgate status --round 2"),
         "5 on the roster",
     );
-
-    let session = cluster.operator.get_session();
-    let endpoint = get_endpoint(&session.get_committees().get_latest().members[0]);
-    for protocol_version in [0, 2] {
-        let request = ListOrders { protocol_version };
-        let answer = session.get_client().call(&endpoint, request, TIMEOUT).await;
-        assert_contains(answer.unwrap_err().message(), "upgrade proofgate");
-    }
-    let request = ListOrders {
-        protocol_version: 1,
-    };
-    let answer = session.get_client().call(&endpoint, request, TIMEOUT).await;
-    assert!(!answer.unwrap().is_empty());
 
     cluster.run_operator("export --output export");
     let options = "--consortium ../consortium.toml";

@@ -3,9 +3,7 @@
 use std::{path::PathBuf, sync::Arc};
 
 use futures::future::join_all;
-use proofgate_core::{
-    BANK_PROTOCOL_VERSION, BankId, BankSigned, Outcome, Principal, Refusal, Role, state::Operation,
-};
+use proofgate_core::{BankId, BankSigned, Outcome, Principal, Refusal, Role, state::Operation};
 use proofgate_node::rpc::Heartbeat;
 use proofgate_proto::{
     bank::{AwaitCertificate, GetRound, Progress, SignRefusal, Submit},
@@ -304,7 +302,6 @@ async fn revocation_ends_waiting_calls_and_holds_on_every_node_when_its_command_
         min_round: 2,
         wait_ms,
         committee_version,
-        protocol_version: BANK_PROTOCOL_VERSION,
     };
     let certificate = AwaitCertificate {
         round: 1,

@@ -62,8 +62,7 @@ pub(super) async fn handle_heartbeat(
     let version = state.get_exclusions_version();
     // A higher version is the claim of a lying leader, unless this one has been deposed.
     let is_due = version > known_version || (version < known_version && has_quorum);
-    let sends_keys =
-        is_due && peer.principal.role == Role::Ingest && !failpoint::trigger("omit_client_keys");
+    let sends_keys = is_due && peer.principal.role == Role::Ingest;
     let banks = (state.roster.list_keys()).map(|(bank, key)| (bank.into(), key));
     Ok(HeartbeatResponse {
         view,

@@ -59,7 +59,12 @@ impl RawConnection {
 
     /// Sends `stream_bytes` as a whole request stream, and returns the gRPC status of the response.
     pub async fn send_bytes(&self, path: &str, stream_bytes: Vec<u8>) -> anyhow::Result<Status> {
-        let request = http::Request::post(format!("https://proofgate.invalid{path}")).body(())?;
+        let request = http::Request::post(format!("https://proofgate.invalid{path}"))
+            .header(
+                proofgate_transport::PROTOCOL_VERSION_HEADER,
+                proofgate_transport::PROTOCOL_VERSION,
+            )
+            .body(())?;
         let (response, mut stream) = self.0.clone().ready().await?.send_request(request, false)?;
         _ = stream.send_data(stream_bytes.into(), true);
         let (head, mut body) = response.await?.into_parts();
