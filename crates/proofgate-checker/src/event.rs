@@ -40,6 +40,8 @@ pub enum EventKind {
     Scan(Scan),
     Resources(Resources),
     Traffic(Traffic),
+    BodyBytes(BodyBytes),
+    BodyExpiry(BodyExpiry),
     /// The recorder stopped waiting for answers.
     End,
 }
@@ -554,6 +556,22 @@ pub struct Traffic {
     pub sent_bytes: u64,
     /// The bytes to the bank.
     pub received_bytes: u64,
+}
+
+/// A bank has sent bytes of its body. Its last event after the deadline suffices.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BodyBytes {
+    /// The round number.
+    pub round: u64,
+    /// The sender.
+    pub bank: u32,
+}
+
+/// The service has stopped waiting for missing bodies.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BodyExpiry {
+    /// The round number.
+    pub round: u64,
 }
 
 /// What service processes consumed in a round. A round may have several, such as one per machine.

@@ -34,6 +34,9 @@ pub(crate) struct Round<'a> {
     pub is_search_complete: bool,
     pub resources: Vec<&'a Resources>,
     pub traffic: Vec<&'a Traffic>,
+    pub body_bytes: Vec<Timed<'a, BodyBytes>>,
+    /// When missing bodies last expired.
+    pub expiry_s: Option<f64>,
 }
 
 /// Why events are no history of a single run.
@@ -76,6 +79,12 @@ impl<'a> History<'a> {
                 }
                 EventKind::Traffic(event) => {
                     get_round(&mut rounds, event.round).traffic.push(event)
+                }
+                EventKind::BodyBytes(event) => get_round(&mut rounds, event.round)
+                    .body_bytes
+                    .push((time_s, event)),
+                EventKind::BodyExpiry(event) => {
+                    get_round(&mut rounds, event.round).expiry_s = Some(time_s)
                 }
                 EventKind::Submission(event) => {
                     get_round(&mut rounds, event.round).add_submission(time_s, event)?

@@ -33,6 +33,8 @@ pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
         .map(|(time_s, read)| (read.bank, *time_s))
         .collect();
     let turnarounds = sort_times(first_reads.values().map(|time_s| time_s - round.deadline_s));
+    let reader_count = bank_count.saturating_sub(silent_banks.len());
+    let turnaround_s = get_percentile(&turnarounds, reader_count, 99);
 
     let receipt_times = sort_times(
         round
@@ -92,11 +94,8 @@ pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
         deadline_to_publish_s: (round.get_certified_time())
             .map(|time_s| time_s - round.deadline_s)
             .filter(|delay_s| delay_s.is_finite()),
-        turnaround_s: get_percentile(
-            &turnarounds,
-            bank_count.saturating_sub(silent_banks.len()),
-            99,
-        ),
+        turnaround_s,
+        close_to_model_s: turnaround_s.map(|time_s| time_s - measure_body_wait(round)),
         accepted_per_s_peak: receipts_per_second.max().unwrap_or(0) as f64,
         service_cpu_s: round
             .resources
@@ -115,6 +114,29 @@ pub(crate) fn measure_round(round: &Round, bank_count: usize) -> RoundReport {
             .map(|traffic| traffic.received_bytes)
             .sum(),
     }
+}
+
+/// Returns the time from the scheduled deadline to the last awaited byte, or to the expiry of the missing bodies.
+fn measure_body_wait(round: &Round) -> f64 {
+    // A body that is sent again after its answer, or that is refused as late or missing, holds up nothing.
+    let is_awaited = |time_s: f64, attempt: &Attempt| {
+        attempt
+            .get_answer_time()
+            .is_some_and(|answer_s| time_s < answer_s)
+            && (attempt.refusals.iter())
+                .all(|(_, reason)| !["late", "body_missing"].contains(reason))
+    };
+    let byte_times = round.body_bytes.iter().filter_map(|&(time_s, bytes)| {
+        let mut attempts = round.banks.get(&bytes.bank)?.iter();
+        attempts
+            .any(|attempt| is_awaited(time_s, attempt))
+            .then_some(time_s)
+    });
+    let certified_s = round.get_certified_time().unwrap_or(f64::INFINITY);
+    let times = byte_times
+        .chain(round.expiry_s)
+        .filter(|time_s| *time_s < certified_s);
+    times.fold(round.deadline_s, f64::max) - round.deadline_s
 }
 
 /// Returns `None` for behaviors that have no scheduled send time or do not wait for an answer.

@@ -154,6 +154,8 @@ pub struct RoundReport {
     pub deadline_to_publish_s: Option<f64>,
     /// From the scheduled deadline until 99% of the banks that were up held the verified model.
     pub turnaround_s: Option<f64>,
+    /// The part of the turnaround after the last awaited byte and the expiry of the missing bodies.
+    pub close_to_model_s: Option<f64>,
     /// The largest number of first receipts within one second.
     pub accepted_per_s_peak: f64,
     /// The sum of the round's [`Resources`](crate::Resources) events.

@@ -1,6 +1,6 @@
 //! The schedules that follow from workloads.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use proofgate_checker::Behavior;
 use proofgate_model::Optimizer;
@@ -85,6 +85,28 @@ fn behaviors_take_their_share_and_replay_sits_out_first() {
 }
 
 #[test]
+fn each_round_has_new_dead_banks() {
+    let workload = "seed = 1
+        rounds = 3
+        banks = { count = 20, advised_fraction = 0.3 }
+        behavior = [{ kind = 'abandon_upload', fraction = 0.1 }, { kind = 'late', fraction = 0.2 }]";
+    let workload: Workload = toml::from_str(workload).unwrap();
+    let (roles, mut dead_banks) = (workload.assign_roles(), BTreeSet::new());
+    for round_index in 1..=3 {
+        for (role, schedule) in roles
+            .iter()
+            .zip(list_bank_schedules(&workload, round_index))
+        {
+            if schedule.behavior == Behavior::AbandonUpload {
+                assert!(role.may_abandon && !role.is_advised && role.behavior != Behavior::Late);
+                assert!(dead_banks.insert(role.bank));
+            }
+        }
+        assert_eq!(dead_banks.len(), 2 * round_index as usize);
+    }
+}
+
+#[test]
 fn burst_has_its_share_and_its_shape() {
     let mut workload = load_standard_burst();
     for (shape, expected_mean_s) in [
@@ -160,7 +182,7 @@ fn random_workloads_draw_every_size_behavior_and_fault() {
     let keys = "[[link]] abandon_upload trickle_upload interrupted_upload exit_after_receipt \
                 stutter throttle wipe rollback leader_site follower_site \
                 packet_loss restart idle_timeout_s bank_partition \
-                cut_link inbound_partition hung_disk full_disk 300000";
+                cut_link inbound_partition hung_disk full_disk 300000 slow_sync disk_mib_s";
     for expected in sizes.chain(keys.split(' ').map(String::from)) {
         assert!(
             texts.iter().any(|text| text.contains(&expected)),

@@ -169,6 +169,10 @@ async fn uploads_fail_on_shaped_links() {
     for round in simulate_successfully(&workload).await {
         assert_eq!(round["honest_in_aggregate"], 22, "{round}");
         assert_eq!(round["refusals"], json!({ "body_missing": 1 }), "{round}");
+        // The round waits at least 4 s for the abandoned body, which is not the service's share.
+        let [turnaround_s, close_s] =
+            ["turnaround_s", "close_to_model_s"].map(|key| round[key].as_f64().unwrap());
+        assert!(0.0 < close_s && close_s < turnaround_s - 3.0, "{round}");
         // A body of 17 KB takes 68 ms at 2 Mbit/s, and its receipt another round trip.
         assert!(
             round["receipt_latency_s"]["p99"].as_f64().unwrap() > 0.14,
@@ -239,6 +243,33 @@ async fn slow_syncs_of_every_coordinator_delay_each_receipt() {
         round["receipt_latency_s"]["p50"].as_f64() > Some(0.2),
         "{round}"
     );
+}
+
+#[tokio::test]
+async fn close_to_model_time_starts_at_the_last_byte_of_a_slow_body() {
+    let workload = "seed = 1
+        round = { duration_s = 3, min_participants = 1, dimension = 100000, l2_bound = 2000000 }
+        banks = { count = 2 }
+        behavior = [{ kind = 'trickle_upload', fraction = 0.5 }]";
+    let round = &simulate_successfully(workload).await[0];
+    let [turnaround_s, close_s] =
+        ["turnaround_s", "close_to_model_s"].map(|key| round[key].as_f64().unwrap());
+    assert!(0.0 < close_s && close_s < turnaround_s - 3.0, "{round}");
+}
+
+#[tokio::test]
+async fn disk_rate_delays_the_close() {
+    let workload = "seed = 1
+        cluster = { disk_mib_s = 1 }
+        round = { duration_s = 4, min_participants = 1, dimension = 100000, l2_bound = 2000000 }
+        banks = { count = 2 }";
+    let round = &simulate_successfully(workload).await[0];
+    // A receipt waits for a sum of over 200 KB, and a certificate for a model of 400 KB.
+    assert!(
+        round["receipt_latency_s"]["p50"].as_f64() > Some(0.19),
+        "{round}"
+    );
+    assert!(round["close_to_model_s"].as_f64() > Some(0.38), "{round}");
 }
 
 #[tokio::test]

@@ -34,7 +34,7 @@ fn measures_a_round() {
         "refusals": {"commitment_conflict": 1, "invalid_proof": 3, "late": 1, "malformed": 1, "model_mismatch": 1,
             "replayed": 1, "update_mismatch": 1},
         "unanswered": 0, "receipt_latency_s": {"p50": 0.25, "p99": 2.0, "max": 2.0},
-        "extension_s": 2.0, "deadline_to_publish_s": 1.0, "turnaround_s": 15.0,
+        "extension_s": 2.0, "deadline_to_publish_s": 1.0, "turnaround_s": 15.0, "close_to_model_s": 15.0,
         "accepted_per_s_peak": 2.0, "service_cpu_s": 3.0, "service_peak_rss_bytes": 10,
         "honest_too_slow": 0,
         "advised_submissions": 0,

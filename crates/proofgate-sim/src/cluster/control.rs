@@ -97,6 +97,14 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Does the same, and limits the writes to the data and identity directories of `node` to `mib_s` in all.
+    pub fn limit_disk_rate(&self, node: Principal, mib_s: f64) -> anyhow::Result<()> {
+        self.enable_full_disk(node)?;
+        let directories = self.list_disk_directories(node)?;
+        self.lock_disk(node).limit_rate(directories, mib_s);
+        Ok(())
+    }
+
     /// Adds `delay` to each later `fsync` and `fdatasync` of `node`.
     pub fn delay_syncs(&self, node: Principal, delay: Duration) {
         self.lock_disk(node).set_delay(delay);

@@ -16,6 +16,7 @@
 //! ```
 
 mod control;
+mod disk_queue;
 mod durable_files;
 mod layout;
 mod node;

@@ -3,16 +3,19 @@
 
 use std::{
     fs, io,
-    os::{fd::OwnedFd, unix::fs::MetadataExt},
+    os::{
+        fd::OwnedFd,
+        unix::fs::{FileExt, MetadataExt},
+    },
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
 use parking_lot::Mutex;
 
-use super::durable_files::DurableFiles;
+use super::{disk_queue::DiskQueue, durable_files::DurableFiles};
 use crate::child::Spawner;
 
 /// Disturbs the syncs and writes of the children of its spawner.
@@ -31,6 +34,8 @@ struct DiskConditions {
     full_directories: Vec<PathBuf>,
     /// What a power loss would leave, if that is tracked.
     durable_files: Option<DurableFiles>,
+    /// If the disk's rate is limited, the directories that are on it, and its queue.
+    rate_limit: Option<(Vec<PathBuf>, DiskQueue)>,
 }
 
 /// A system call that waits for an answer.
@@ -38,22 +43,33 @@ struct Call {
     id: u64,
     thread_id: u32,
     descriptor: u64,
-    /// `None` for a sync.
-    write: Option<FileWrite>,
+    operation: Operation,
 }
 
-struct FileWrite {
-    /// `None` for the descriptor's position.
-    offset: Option<u64>,
-    length: u64,
+#[derive(Clone, Copy)]
+enum Operation {
+    Sync,
+    /// `offset` is `None` for the descriptor's position.
+    Write {
+        offset: Option<u64>,
+        length: u64,
+    },
+    /// `address` is that of `count` slices in the caller's memory.
+    WriteVectored {
+        address: u64,
+        count: u64,
+    },
+    Allocate {
+        end_offset: u64,
+    },
 }
 
 impl SyncDelay {
-    /// Starts with a healthy disk. `can_fill` also intercepts writes, which slows them.
-    pub fn start(can_fill: bool) -> anyhow::Result<Self> {
+    /// Starts with a healthy disk. `has_writes` also intercepts writes, which slows them.
+    pub fn start(has_writes: bool) -> anyhow::Result<Self> {
         let (sender, receiver) = mpsc::channel();
         // A filter applies to the thread that installs it, and to that thread's children.
-        let spawner = Spawner::start(move || _ = sender.send(seccomp::install_filter(can_fill)));
+        let spawner = Spawner::start(move || _ = sender.send(seccomp::install_filter(has_writes)));
         let listener = (receiver.recv()?)
             .context("disk faults need seccomp user notifications, from Linux 5.8 on")?;
         let (listener, conditions) = (Arc::new(listener), Arc::default());
@@ -89,6 +105,12 @@ impl SyncDelay {
         self.conditions.lock().full_directories = directories;
     }
 
+    /// Limits the writes below `directories`, which are canonical paths, to `mib_s` in all.
+    pub fn limit_rate(&self, directories: Vec<PathBuf>, mib_s: f64) {
+        self.conditions.lock().rate_limit =
+            Some((directories, DiskQueue::new(mib_s, Instant::now())));
+    }
+
     /// Tracks the syncs below `directories`, which are canonical paths, from now on.
     pub fn track_syncs(&self, directories: &[PathBuf]) -> io::Result<()> {
         self.conditions.lock().durable_files = Some(DurableFiles::load(directories)?);
@@ -105,22 +127,27 @@ impl SyncDelay {
 fn answer_calls(listener: &Arc<OwnedFd>, conditions: &Mutex<DiskConditions>) -> io::Result<()> {
     while let Some(call) = seccomp::receive_call(listener)? {
         let (id, conditions) = (call.id, &mut *conditions.lock());
-        if let (None, Some(files)) = (&call.write, &mut conditions.durable_files)
+        if let (Operation::Sync, Some(files)) = (call.operation, &mut conditions.durable_files)
             && fs::read_link(call.get_path("fd")).is_ok_and(|path| files.contains(&path))
         {
             // It fails if the caller has been killed, whose sync then never returns.
             _ = files.record_sync(&call.get_path("fd"));
         }
-        if call.write.is_some() {
-            let is_refused = (conditions.full_directories.iter())
-                .any(|directory| call.needs_space_in(directory).unwrap_or(false));
-            seccomp::answer_call(listener, id, is_refused.then_some(rustix::io::Errno::NOSPC));
-        } else if let Some(hung_calls) = &mut conditions.hung_calls {
+        let is_sync = matches!(call.operation, Operation::Sync);
+        let is_full = |directory: &PathBuf| call.needs_space_in(directory).unwrap_or(false);
+        if conditions.full_directories.iter().any(is_full) {
+            seccomp::answer_call(listener, id, Some(rustix::io::Errno::NOSPC));
+            continue;
+        }
+        let queue_delay = (conditions.rate_limit.as_mut())
+            .and_then(|(directories, queue)| call.join_queue(directories, queue));
+        let delay = queue_delay.unwrap_or_default() + conditions.delay * u32::from(is_sync);
+        if let Some(hung_calls) = conditions.hung_calls.as_mut().filter(|_| is_sync) {
             hung_calls.push(id);
-        } else if conditions.delay.is_zero() {
+        } else if delay.is_zero() {
             seccomp::answer_call(listener, id, None);
         } else {
-            let (listener, delay) = (listener.clone(), conditions.delay);
+            let listener = listener.clone();
             std::thread::spawn(move || {
                 std::thread::sleep(delay);
                 seccomp::answer_call(&listener, id, None);
@@ -136,21 +163,50 @@ impl Call {
         format!("/proc/{}/{table}/{}", self.thread_id, self.descriptor).into()
     }
 
-    /// Returns whether the write ends beyond the blocks of a file below `directory`; `None` if the caller has exited.
+    /// Returns the number after `key` in the descriptor's `fdinfo`; `None` if the caller has exited.
+    fn read_descriptor_field(&self, key: &str, radix: u32) -> Option<u64> {
+        let text = fs::read_to_string(self.get_path("fdinfo")).ok()?;
+        let value = text.lines().find_map(|line| line.strip_prefix(key))?;
+        u64::from_str_radix(value.trim(), radix).ok()
+    }
+
+    /// Returns whether the call ends beyond the blocks of a file below `directory`; `None` if the caller has exited.
     fn needs_space_in(&self, directory: &Path) -> Option<bool> {
-        let (write, get_path) = (self.write.as_ref()?, |table| self.get_path(table));
-        if !fs::read_link(get_path("fd")).ok()?.starts_with(directory) {
+        if !(fs::read_link(self.get_path("fd")).ok()?).starts_with(directory) {
             return Some(false);
         }
-        let offset = write.offset.or_else(|| {
-            let text = fs::read_to_string(get_path("fdinfo")).ok()?;
-            text.strip_prefix("pos:")?
-                .split_whitespace()
-                .next()?
-                .parse()
-                .ok()
-        })?;
-        Some(offset + write.length > fs::metadata(get_path("fd")).ok()?.blocks() * 512)
+        let end_offset = match self.operation {
+            Operation::Sync | Operation::WriteVectored { .. } => return Some(false),
+            Operation::Write { offset, length } => {
+                offset.or_else(|| self.read_descriptor_field("pos:", 10))? + length
+            }
+            Operation::Allocate { end_offset } => end_offset,
+        };
+        Some(end_offset > fs::metadata(self.get_path("fd")).ok()?.blocks() * 512)
+    }
+
+    /// Returns the time that the call waits in `queue`; `None` if it writes no file below `directories`.
+    fn join_queue(&self, directories: &[PathBuf], queue: &mut DiskQueue) -> Option<Duration> {
+        let path = fs::read_link(self.get_path("fd")).ok()?;
+        directories.iter().find(|it| path.starts_with(it))?;
+        let byte_count = match self.operation {
+            Operation::Sync => return Some(queue.get_backlog(Instant::now())),
+            Operation::Write { length, .. } => length,
+            Operation::WriteVectored { address, count } => self.sum_slices(address, count)?,
+            Operation::Allocate { .. } => return None,
+        };
+        let is_direct = self.read_descriptor_field("flags:", 8)? & seccomp::DIRECT_FLAG != 0;
+        Some(queue.queue_write(byte_count, is_direct, Instant::now()))
+    }
+
+    /// Returns the total length of the `count` slices at `address`. Each is a pointer and a length.
+    fn sum_slices(&self, address: u64, count: u64) -> Option<u64> {
+        const WORD_BYTES: usize = size_of::<usize>();
+        let memory = fs::File::open(format!("/proc/{}/mem", self.thread_id)).ok()?;
+        let mut bytes = vec![0; count as usize * 2 * WORD_BYTES];
+        memory.read_exact_at(&mut bytes, address).ok()?;
+        let lengths = bytes.as_chunks::<WORD_BYTES>().0.iter().skip(1).step_by(2);
+        Some(lengths.map(|&word| usize::from_ne_bytes(word) as u64).sum())
     }
 }
 
@@ -168,7 +224,9 @@ mod seccomp {
         io::Errno,
     };
 
-    use super::{Call, FileWrite};
+    use super::{Call, Operation};
+
+    pub const DIRECT_FLAG: u64 = libc::O_DIRECT as u64;
 
     /// Returns the listener that receives the calls of this thread and of its later children.
     pub fn install_filter(has_writes: bool) -> io::Result<OwnedFd> {
@@ -185,8 +243,9 @@ mod seccomp {
         let mut instructions = [
             // The number of the system call is at offset 0.
             instruction(BPF_LD | BPF_W | BPF_ABS, 0, 0),
-            instruction(BPF_JMP | BPF_JEQ, libc::SYS_fsync as u32, 9),
-            instruction(BPF_JMP | BPF_JEQ, libc::SYS_fdatasync as u32, 8),
+            instruction(BPF_JMP | BPF_JEQ, libc::SYS_fsync as u32, 10),
+            instruction(BPF_JMP | BPF_JEQ, libc::SYS_fdatasync as u32, 9),
+            instruction(BPF_JMP | BPF_JEQ, libc::SYS_pwritev as u32, 6),
             instruction(BPF_JMP | BPF_JEQ, libc::SYS_pwrite64 as u32, 5),
             instruction(BPF_JMP | BPF_JEQ, libc::SYS_fallocate as u32, 4),
             instruction(BPF_JMP | BPF_JEQ, libc::SYS_write as u32, 1),
@@ -245,20 +304,32 @@ mod seccomp {
 
     fn decode_call(notification: &libc::seccomp_notif) -> Call {
         let [descriptor, second, third, fourth, ..] = notification.data.args;
-        let range = match libc::c_long::from(notification.data.nr) {
-            libc::SYS_write => Some((None, third)),
-            libc::SYS_pwrite64 => Some((Some(fourth), third)),
+        let operation = match libc::c_long::from(notification.data.nr) {
+            libc::SYS_write => Operation::Write {
+                offset: None,
+                length: third,
+            },
+            libc::SYS_pwrite64 => Operation::Write {
+                offset: Some(fourth),
+                length: third,
+            },
+            libc::SYS_pwritev => Operation::WriteVectored {
+                address: second,
+                count: third,
+            },
             libc::SYS_fallocate if second as i32 & libc::FALLOC_FL_PUNCH_HOLE != 0 => {
-                Some((Some(0), 0))
+                Operation::Allocate { end_offset: 0 }
             }
-            libc::SYS_fallocate => Some((Some(third), fourth)),
-            _ => None,
+            libc::SYS_fallocate => Operation::Allocate {
+                end_offset: third + fourth,
+            },
+            _ => Operation::Sync,
         };
         Call {
             id: notification.id,
             thread_id: notification.pid,
             descriptor,
-            write: range.map(|(offset, length)| FileWrite { offset, length }),
+            operation,
         }
     }
 
@@ -279,6 +350,8 @@ mod seccomp {
 #[cfg(not(target_os = "linux"))]
 mod seccomp {
     use std::{io, os::fd::OwnedFd};
+
+    pub const DIRECT_FLAG: u64 = 0;
 
     pub fn install_filter(_: bool) -> io::Result<OwnedFd> {
         Err(io::ErrorKind::Unsupported.into())

@@ -102,7 +102,8 @@ impl SimulatedBank {
             let resumable = self.progress.lock().resumable.clone();
             let (joined, bank_schedule) = match resumable {
                 Some(outgoing) => {
-                    self.resume_submission(&opened, &outgoing).await?;
+                    let send = self.resume_submission(&opened, &outgoing);
+                    self.record_last_byte(&opened, send).await?;
                     (None, None)
                 }
                 None => (self.join_round(&opened).await?, bank_schedule),
@@ -118,16 +119,16 @@ impl SimulatedBank {
             }
             if let Some(bank_schedule) = bank_schedule {
                 let submissions = self
-                    .prepare_submissions(&opened, joined.as_ref(), bank_schedule.target)
+                    .prepare_submissions(&opened, joined.as_ref(), bank_schedule)
                     .await?;
-                self.run_bank_schedule(
+                let send = self.run_bank_schedule(
                     &opened,
                     bank_schedule,
                     service_wait,
                     submissions,
                     &mut background,
-                )
-                .await?;
+                );
+                self.record_last_byte(&opened, send).await?;
             }
             let round = joined.unwrap_or_else(|| Round {
                 announcement: opened.announcement.clone(),
@@ -179,7 +180,7 @@ impl SimulatedBank {
         submissions: Vec<Outgoing>,
         background: &mut Tasks,
     ) -> anyhow::Result<()> {
-        let (behavior, session) = (self.role.behavior, self.bank.get_session());
+        let (behavior, session) = (bank_schedule.behavior, self.bank.get_session());
         let mut scheduled = match self.role.is_advised {
             true => Instant::now(),
             false => opened.to_instant(bank_schedule.send_s),
@@ -195,7 +196,13 @@ impl SimulatedBank {
             scheduled = Instant::now();
         }
         submissions.iter().for_each(|outgoing| {
-            self.record_submission(outgoing, scheduled, opened.deadline, service_delay)
+            self.record_submission(
+                outgoing,
+                behavior,
+                scheduled,
+                opened.deadline,
+                service_delay,
+            )
         });
         if let Some(outage) = self.role.outage {
             self.prepare_outage(opened, &submissions[0], outage).await?;
@@ -419,6 +426,7 @@ impl SimulatedBank {
     fn record_submission(
         &self,
         outgoing: &Outgoing,
+        behavior: Behavior,
         scheduled: Instant,
         deadline: Instant,
         service_delay: Option<history::ServiceDelay>,
@@ -445,7 +453,7 @@ impl SimulatedBank {
             bank: self.role.bank.0,
             id: digest.to_string(),
             scheduled_s: recorder.to_seconds(scheduled),
-            behavior: self.role.behavior,
+            behavior,
             update: outgoing.update.map(Update::Generated),
             advice: outgoing.advice,
             service_delay,

@@ -74,9 +74,5 @@ impl BankLinks {
 }
 
 fn is_interrupted(role: &BankRole) -> bool {
-    role.outage.is_some()
-        || matches!(
-            role.behavior,
-            Behavior::AbandonUpload | Behavior::InterruptedUpload
-        )
+    role.outage.is_some() || role.may_abandon || role.behavior == Behavior::InterruptedUpload
 }

@@ -4,6 +4,7 @@
 //! them: each follows the announced rounds and writes its own history.
 
 mod bank;
+mod close_times;
 mod follower;
 pub(crate) mod forgery;
 mod links;

@@ -13,7 +13,10 @@ use proofgate_model::Model;
 use proofgate_proof::Aggregate;
 use proofgate_proto::load_consortium;
 
-use super::{Recorder, RoundFollower, recorder::describe_certificate, shard_state::load_config};
+use super::{
+    Recorder, RoundFollower, close_times::record_expiries, recorder::describe_certificate,
+    shard_state::load_config,
+};
 use crate::{ClusterDirectory, bootstrap::bootstrap_cluster, workload::Workload};
 
 /// Describes a run of `workload` in which the recorder injects every listed fault.
@@ -164,7 +167,14 @@ impl RoundDriver {
         };
         let record = async {
             for index in 1..=self.round_count {
-                self.wait_until_settled(index).await;
+                let opened = self.follower.wait_for_opening(index).await;
+                tokio::select! {
+                    () = self.wait_until_settled(index) => {}
+                    never = async {
+                        record_expiries(&self.operator, &opened, &self.recorder).await;
+                        std::future::pending().await
+                    } => never,
+                }
                 self.record_result(index)
                     .await
                     .with_context(|| format!("cannot read the result of round {index}"))?;

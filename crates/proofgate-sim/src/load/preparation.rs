@@ -14,6 +14,7 @@ use super::{
     forgery::{extract_proof, forge_proof, narrow_update, sign_proof},
     outgoing::{Outgoing, Payload},
 };
+use crate::workload::schedule::BankSchedule;
 
 impl SimulatedBank {
     /// Trains for as long as the library advises, if the bank follows the advice, and returns the end of that time.
@@ -36,7 +37,9 @@ impl SimulatedBank {
         &self,
         opened: &OpenedRound,
         joined: Option<&Round>,
-        target: Option<BankId>,
+        BankSchedule {
+            behavior, target, ..
+        }: BankSchedule,
     ) -> anyhow::Result<Vec<Outgoing>> {
         let (training_deadline, recorder) = (self.train_model(joined).await, &self.shard.recorder);
         // A bank that is paused with a permit would delay the others.
@@ -49,10 +52,7 @@ impl SimulatedBank {
             training_deadline_s: recorder.to_seconds(deadline),
             proving_start_s: recorder.to_seconds(Instant::now()),
         });
-        let (behavior, mut context) = (
-            self.role.behavior,
-            opened.announcement.statement.to_context()?,
-        );
+        let mut context = opened.announcement.statement.to_context()?;
         let describe_update = |variant| {
             self.shard
                 .workload

@@ -53,7 +53,9 @@ pub(super) fn prepare_cluster(cluster: &LocalCluster, workload: &Workload) -> an
         })?;
     }
     for node in roles.into_iter().flat_map(|role| cluster.list_nodes(role)) {
-        if has_fault(&[FullDisk], node.role) {
+        if let Some(mib_s) = workload.cluster.disk_mib_s {
+            cluster.limit_disk_rate(node, mib_s)?;
+        } else if has_fault(&[FullDisk], node.role) {
             cluster.enable_full_disk(node)?;
         } else if has_fault(&[SlowSync, HungDisk], node.role) {
             cluster.enable_sync_delay(node)?;

@@ -100,7 +100,7 @@ impl fmt::Display for SimulationReport {
         for round in &self.checks.rounds {
             writeln!(
                 formatter,
-                "round {}: {:?}; {} of {} honest banks and {} cheaters aggregated; refusals {:?}; {} unanswered; receipt p99 {}, max {}; published after {}; turnaround {}",
+                "round {}: {:?}; {} of {} honest banks and {} cheaters aggregated; refusals {:?}; {} unanswered; receipt p99 {}, max {}; published after {}; turnaround {}, of which {} after the last body",
                 round.round,
                 round.outcome,
                 round.honest_in_aggregate,
@@ -112,6 +112,7 @@ impl fmt::Display for SimulationReport {
                 format_time(round.receipt_latency_s.max),
                 format_time(round.deadline_to_publish_s),
                 format_time(round.turnaround_s),
+                format_time(round.close_to_model_s),
             )?;
         }
         self.checks

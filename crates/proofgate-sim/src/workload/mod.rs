@@ -69,6 +69,9 @@ pub struct Topology {
     pub sites: u32,
     /// The round-trip time between nodes of different sites.
     pub site_round_trip_ms: f64,
+    /// The rate at which each node's writes reach its disk; unlimited by default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub disk_mib_s: Option<f64>,
 }
 
 impl Default for Topology {
@@ -80,6 +83,7 @@ impl Default for Topology {
             ingest_nodes: 0,
             sites: 0,
             site_round_trip_ms: 0.0,
+            disk_mib_s: None,
         }
     }
 }

@@ -1,13 +1,15 @@
 //! Small random workloads with faults and outages of banks near the deadline.
 
 use proofgate_checker::{Behavior, FaultAction, OutageKind, UpdateKind};
-use proofgate_core::Committee;
+use proofgate_core::{Body, Committee};
 use rand::{RngExt, SeedableRng, rngs::ChaCha8Rng, seq::IndexedRandom};
 
 use super::{
     Arrival, Banks, BehaviorShare, BurstShape, Fault, FaultTarget, LinkShare, OutageShare, Retries,
     Round, Topology, Workload,
 };
+
+const LARGE_DIMENSION: usize = 300_000;
 
 const BEHAVIORS: [Behavior; 19] = {
     use Behavior::*;
@@ -55,6 +57,7 @@ fn draw_topology(generator: &mut ChaCha8Rng) -> Topology {
         ingest_nodes: choose(generator, &[0, 0, 0, 2, 4, 6]),
         sites,
         site_round_trip_ms: choose(generator, &[0.0, 0.0, 4.0, 20.0]),
+        disk_mib_s: None,
     }
 }
 
@@ -155,6 +158,12 @@ impl Workload {
         if generator.random_bool(0.15) {
             workload.enlarge_bodies();
         }
+        if generator.random_bool(0.25) {
+            workload.add_slow_disks(generator);
+        }
+        if generator.random_bool(0.2) {
+            workload.add_overload(generator);
+        }
         workload
     }
 
@@ -210,7 +219,7 @@ impl Workload {
     /// Gives a body several blocks, so that uploads can resume. Fewer banks keep the proofs within a small machine.
     fn enlarge_bodies(&mut self) {
         self.round = Round {
-            dimension: 300_000,
+            dimension: LARGE_DIMENSION,
             coordinate_bound: 32_767,
             l2_bound: 2_000_000,
             duration_s: self.round.duration_s + 8.0,
@@ -221,6 +230,65 @@ impl Workload {
         self.behaviors
             .drain(..self.behaviors.len().saturating_sub(4));
         (self.behaviors.iter_mut()).for_each(|share| share.fraction = 0.07);
+    }
+
+    /// Delays the syncs of some nodes, or limits the rate of all disks.
+    fn add_slow_disks(&mut self, generator: &mut ChaCha8Rng) {
+        use FaultTarget::{AllCoordinators, Follower, FollowerSite, Ingest, Leader};
+        if generator.random_bool(0.3) {
+            self.cluster.disk_mib_s = Some(choose(generator, &[5.0, 25.0, 125.0]));
+            return;
+        }
+        self.faults.push(Fault {
+            round: generator.random_range(1..=self.rounds),
+            at_s: draw_seconds(generator, -4.0..0.3),
+            action: FaultAction::SlowSync,
+            target: choose(
+                generator,
+                &[Leader, Follower, FollowerSite, Ingest, AllCoordinators],
+            ),
+            delay_s: Some(choose(generator, &[0.05, 0.2, 0.5, 1.0, 2.0])),
+            duration_s: Some(draw_seconds(generator, 5.0..40.0)),
+            ..Fault::default()
+        });
+    }
+
+    /// Makes the burst 1.25, 3 or 10 times what the disks or the links of the nodes that take bodies can carry.
+    fn add_overload(&mut self, generator: &mut ChaCha8Rng) {
+        if self.round.dimension < LARGE_DIMENSION {
+            self.enlarge_bodies();
+        }
+        self.arrival.burst_fraction = 1.0;
+        let Topology {
+            coordinators,
+            ingest_nodes,
+            ..
+        } = self.cluster;
+        let copy_count = Committee::compute_subset_size(coordinators as usize) as u32;
+        let (target, holder_count) = match ingest_nodes > copy_count {
+            true => (FaultTarget::Ingest, ingest_nodes),
+            false => (FaultTarget::AllCoordinators, coordinators),
+        };
+        let parameters = self.to_parameters().expect("the drawn bounds are valid");
+        let burst_bytes =
+            Body::get_length(&parameters) as f64 * f64::from(self.banks.count * copy_count);
+        let offered_rate = burst_bytes / f64::from(holder_count) / self.arrival.burst_window_s;
+        let capacity = offered_rate / choose(generator, &[1.25, 3.0, 10.0]);
+        let round_up = |rate: f64| (rate * 10.0).ceil() / 10.0;
+        if generator.random_bool(0.5) {
+            self.cluster.disk_mib_s = Some(round_up(capacity / f64::from(1 << 20)));
+            return;
+        }
+        self.faults.push(Fault {
+            round: generator.random_range(1..=self.rounds),
+            at_s: -3.0,
+            action: FaultAction::Throttle,
+            target,
+            count: (target == FaultTarget::Ingest).then_some(ingest_nodes),
+            mbit_s: Some(round_up(capacity * 8.0 / 1e6)),
+            duration_s: Some(30.0),
+            ..Fault::default()
+        });
     }
 
     /// Adds advised banks, outages, idle timeouts, and nodes that banks cannot reach.

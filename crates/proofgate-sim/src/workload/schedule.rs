@@ -26,8 +26,10 @@ const PROVING_BUDGET_PER_COORDINATE_S: f64 = 1e-6;
 pub struct BankRole {
     /// The bank.
     pub bank: BankId,
-    /// Its behavior.
+    /// Its behavior in the first round. Only `abandon_upload` moves to other banks afterwards.
     pub behavior: Behavior,
+    /// Whether it abandons its upload in any round.
+    pub may_abandon: bool,
     /// The duration of its upload, if that is slowed.
     pub upload_s: f64,
     /// The index of its link in the workload, if its traffic is shaped.
@@ -44,6 +46,7 @@ impl BankRole {
         Self {
             bank,
             behavior: Behavior::Honest,
+            may_abandon: false,
             upload_s: 0.0,
             link_index: None,
             is_advised: false,
@@ -61,6 +64,8 @@ impl BankRole {
 /// One bank's part in one round. Times count from the round's opening.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct BankSchedule {
+    /// Its behavior in this round.
+    pub behavior: Behavior,
     /// The start of proving, or of training for an advised bank.
     pub prove_s: f64,
     /// The start of sending. An advised bank ignores it.
@@ -116,6 +121,42 @@ impl Workload {
             }
         }
         self.assign_advice_and_outages(&mut roles);
+        let (dead_count, candidates) = self.list_dead_candidates(&roles);
+        for index in candidates
+            .into_iter()
+            .take(dead_count * self.rounds as usize)
+        {
+            roles[index].may_abandon = true;
+        }
+        roles
+    }
+
+    /// Returns the number of banks that abandon their upload in each round, and the indices of the banks that take turns at it.
+    fn list_dead_candidates(&self, roles: &[BankRole]) -> (usize, Vec<usize>) {
+        let is_dead = |index: &usize| roles[*index].behavior == Behavior::AbandonUpload;
+        let (mut candidates, mut others): (Vec<_>, Vec<_>) = (self
+            .shuffle_indices(&mut self.create_generator("dead banks", 0))
+            .into_iter())
+        .partition(is_dead);
+        others.retain(|&index| {
+            roles[index].behavior == Behavior::Honest && !roles[index].is_library_tested()
+        });
+        let dead_count = candidates.len();
+        candidates.append(&mut others);
+        (dead_count, candidates)
+    }
+
+    /// Returns `roles` with the dead banks of the round `round_index`, so that the service cannot learn who they are.
+    fn rotate_dead_banks(&self, roles: &[BankRole], round_index: u32) -> Vec<BankRole> {
+        let ((dead_count, candidates), mut roles) =
+            (self.list_dead_candidates(roles), roles.to_vec());
+        for &index in &candidates[..dead_count] {
+            roles[index].behavior = Behavior::Honest;
+        }
+        let first_rank = dead_count * (round_index as usize - 1);
+        for rank in first_rank..first_rank + dead_count {
+            roles[candidates[rank % candidates.len()]].behavior = Behavior::AbandonUpload;
+        }
         roles
     }
 
@@ -173,6 +214,7 @@ impl Workload {
         roles: &[BankRole],
         round_index: u32,
     ) -> Vec<Option<BankSchedule>> {
+        let roles = &self.rotate_dead_banks(roles, round_index);
         let mut generator = self.create_generator("arrivals", round_index);
         let mut participants = self.shuffle_indices(&mut generator);
         // One bank of each behavior takes part in the last round, so that no behavior is left out by chance.
@@ -228,6 +270,7 @@ impl Workload {
                 roles[index].behavior == Behavior::StolenProof && !honest_banks.is_empty();
             let target = is_copier.then(|| honest_banks[index % honest_banks.len()]);
             bank_schedules[index] = Some(BankSchedule {
+                behavior: roles[index].behavior,
                 prove_s,
                 send_s,
                 resend_count: 0,

@@ -61,7 +61,7 @@ impl Topology {
             self.site_round_trip_ms,
             0.0..=MAX_ROUND_TRIP_MS,
         )?;
-        Ok(())
+        check_range("disk_mib_s", self.disk_mib_s.unwrap_or(1.0), 0.01..=1e6)
     }
 }
 
