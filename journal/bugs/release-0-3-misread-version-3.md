@@ -5,5 +5,5 @@
   `invalid_command`. `audit verify` of 0.3 said of an intact bundle that "the plan of the announcement does not follow from the operators' chain".
 - **Cause.** Settings of version 3 have the encoding of version 2, so nothing failed to decode.
 - **Fix.** Every order is logged as `Command::OperateV2`, which 0.3 cannot decode. A bundle that 0.3 cannot audit has format version 4.
-- **Tests.** `every_order_is_logged_in_a_field_that_release_0_3_refuses`, `a_bundle_has_the_version_of_the_earliest_release_that_reads_its_orders`.
+- **Tests.** `every_order_is_logged_in_a_field_that_earlier_releases_refuse`, `a_bundle_has_the_version_of_the_earliest_release_that_reads_its_orders`.
 - **Cost.** Release 0.3 cannot read the log after any new order.

@@ -121,6 +121,7 @@ impl Statement for Announcement {
             step_bits,
             min_variance_ratio,
             levels,
+            version,
         } = plan;
         if base.profile != UpdateProfile::EMPTY
             || statistics.is_some()
@@ -128,6 +129,7 @@ impl Statement for Announcement {
             || step_bits.is_some()
             || min_variance_ratio.is_some()
             || levels.is_some()
+            || version.is_some()
             || operator_chain.is_some()
         {
             return hash_fields(Self::DOMAIN, self);

@@ -19,13 +19,19 @@ enum StepField<T> {
     Extended(T),
 }
 
-/// The [`StepField`] of a plan, with one more variant for version 3 of the rules.
+/// The [`StepField`] of a plan, with one more variant for each later version of the rules.
 #[derive(Serialize, Deserialize)]
 enum PlanStepField {
     Unset,
     Bits(u8),
     Extended(Option<u8>, f64),
     Levels(Option<u8>, Option<f64>, LevelPlan),
+    Versioned {
+        version: u32,
+        step_bits: Option<u8>,
+        min_variance_ratio: Option<f64>,
+        levels: Option<LevelPlan>,
+    },
 }
 
 /// The fields of the settings that precede `step_bits`, in order.
@@ -146,12 +152,19 @@ impl From<TrainingPlan> for EncodedPlan {
             step_bits,
             min_variance_ratio,
             levels,
+            version,
         } = plan;
-        let step_field = match (step_bits, min_variance_ratio, levels) {
-            (None, None, None) => PlanStepField::Unset,
-            (Some(bits), None, None) => PlanStepField::Bits(bits),
-            (bits, Some(ratio), None) => PlanStepField::Extended(bits, ratio),
-            (bits, ratio, Some(levels)) => PlanStepField::Levels(bits, ratio, levels),
+        let step_field = match (version, step_bits, min_variance_ratio, levels) {
+            (None, None, None, None) => PlanStepField::Unset,
+            (None, Some(bits), None, None) => PlanStepField::Bits(bits),
+            (None, bits, Some(ratio), None) => PlanStepField::Extended(bits, ratio),
+            (None, bits, ratio, Some(levels)) => PlanStepField::Levels(bits, ratio, levels),
+            (Some(version), ..) => PlanStepField::Versioned {
+                version,
+                step_bits,
+                min_variance_ratio,
+                levels,
+            },
         };
         (weights, optimizer, statistics, report, step_field)
     }
@@ -159,13 +172,7 @@ impl From<TrainingPlan> for EncodedPlan {
 
 impl From<EncodedPlan> for TrainingPlan {
     fn from((weights, optimizer, statistics, report, step_field): EncodedPlan) -> Self {
-        let (step_bits, min_variance_ratio, levels) = match step_field {
-            PlanStepField::Unset => (None, None, None),
-            PlanStepField::Bits(bits) => (Some(bits), None, None),
-            PlanStepField::Extended(bits, ratio) => (bits, Some(ratio), None),
-            PlanStepField::Levels(bits, ratio, levels) => (bits, ratio, Some(levels)),
-        };
-        Self {
+        let plan = Self {
             dimension: weights.dimension,
             coordinate_bound: weights.coordinate_bound,
             squared_norm_bound: weights.squared_norm_bound,
@@ -173,9 +180,40 @@ impl From<EncodedPlan> for TrainingPlan {
             optimizer,
             statistics,
             report,
-            step_bits,
-            min_variance_ratio,
-            levels,
+            step_bits: None,
+            min_variance_ratio: None,
+            levels: None,
+            version: None,
+        };
+        match step_field {
+            PlanStepField::Unset => plan,
+            PlanStepField::Bits(bits) => Self {
+                step_bits: Some(bits),
+                ..plan
+            },
+            PlanStepField::Extended(step_bits, ratio) => Self {
+                step_bits,
+                min_variance_ratio: Some(ratio),
+                ..plan
+            },
+            PlanStepField::Levels(step_bits, min_variance_ratio, levels) => Self {
+                step_bits,
+                min_variance_ratio,
+                levels: Some(levels),
+                ..plan
+            },
+            PlanStepField::Versioned {
+                version,
+                step_bits,
+                min_variance_ratio,
+                levels,
+            } => Self {
+                step_bits,
+                min_variance_ratio,
+                levels,
+                version: Some(version),
+                ..plan
+            },
         }
     }
 }

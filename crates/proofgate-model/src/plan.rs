@@ -42,6 +42,9 @@ pub struct TrainingPlan {
     /// Set if `statistics` has the levels of version 3 of the rules.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub levels: Option<LevelPlan>,
+    /// The version of the rules, from version 4 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<u32>,
 }
 
 /// The size, the proven bounds and the scale of one segment.
@@ -100,10 +103,11 @@ impl TrainingPlan {
 
     /// Returns the oldest version of the training rules that a bank must implement to take part.
     pub fn get_required_version(&self) -> u32 {
-        match (self.levels, self.min_variance_ratio) {
-            (Some(_), _) => 3,
-            (None, Some(_)) => 2,
-            (None, None) => 1,
+        match (self.version, self.levels, self.min_variance_ratio) {
+            (Some(version), ..) => version,
+            (None, Some(_), _) => 3,
+            (None, None, Some(_)) => 2,
+            (None, None, None) => 1,
         }
     }
 

@@ -20,8 +20,8 @@ use crate::{
     SegmentPlan, SettingsError, StepBits, TrainingPlan, UpdateProfile,
 };
 
-/// The latest version of the training rules. Release 0.2 has version 1, and release 0.3 version 2.
-pub const RULES_VERSION: u32 = 3;
+/// The latest version of the training rules. Releases 0.2, 0.3 and 0.4 have versions 1, 2 and 3.
+pub const RULES_VERSION: u32 = 4;
 
 /// The largest model that comes with its certificate, and so gains nothing from a compact step.
 pub const MAX_INLINE_MODEL_BYTES: usize = 64 * 1_024;
@@ -200,7 +200,7 @@ impl TrainingSettings {
     pub fn resolve_round(&self, inputs: &PlanInputs) -> Result<TrainingPlan, SettingsError> {
         let (dimension, profile) = (inputs.dimension, &inputs.profile);
         let versions = 1.0..=f64::from(RULES_VERSION);
-        check_range("version", self.get_version().into(), versions, "1 to 3")?;
+        check_range("version", self.get_version().into(), versions, "1 to 4")?;
         check_dimension(dimension)?;
         for (parameter, value) in [
             ("l2_bound", self.l2_bound),
@@ -230,6 +230,7 @@ impl TrainingSettings {
             step_bits: self.resolve_step_bits(inputs.model_length),
             min_variance_ratio: self.resolve_min_variance_ratio(inputs),
             levels: self.resolve_levels(profile),
+            version: self.version.filter(|&version| version > 3),
         };
         plan.validate()?;
         Ok(plan)

@@ -48,16 +48,18 @@ pub enum Command {
     Batch(SubmissionBatch),
     /// This newcomer no longer answers the leader. It joins only after another [`Self::ReportReady`].
     WithdrawReadiness(CoordinatorId),
-    /// An order, as releases after 0.3 log it. Unlike with [`Self::Operate`], the revocation of a bank takes effect
+    /// An order, as release 0.4 logs it. Unlike with [`Self::Operate`], the revocation of a bank takes effect
     /// even if the sizes then allow no round, and a rotation refuses the undecided submissions of the old key.
     OperateV2(Arc<Signed<Order>>),
+    /// An order, as releases after 0.4 log it. Unlike with [`Self::OperateV2`], it can select version 4 of the training rules.
+    OperateV3(Arc<Signed<Order>>),
 }
 
 impl Command {
-    /// Returns the command that logs `order`. Release 0.3 cannot decode it, so its log stops there. With
-    /// [`Self::Operate`], it would refuse settings of version 3 and continue with a different state.
+    /// Returns the command that logs `order`. An earlier release cannot decode it, so its log stops there. With
+    /// its own command, it would refuse the settings of later rules and continue with a different state.
     pub fn from_order(order: Arc<Signed<Order>>) -> Self {
-        Self::OperateV2(order)
+        Self::OperateV3(order)
     }
 }
 

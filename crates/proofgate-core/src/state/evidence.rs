@@ -12,13 +12,13 @@ impl ClusterState {
     pub fn check_command(&self, command: &Command) -> Result<(), Violation> {
         command.check_size()?;
         match command {
-            Command::Operate(order) | Command::OperateV2(order)
+            Command::Operate(order) | Command::OperateV2(order) | Command::OperateV3(order)
                 if matches!(order.statement.operation, super::Operation::Evict(_)) =>
             {
                 let (signer, domain) = (order.signer, super::Order::DOMAIN);
                 Err(Violation::WrongContext { signer, domain })
             }
-            Command::Operate(order) | Command::OperateV2(order) => {
+            Command::Operate(order) | Command::OperateV2(order) | Command::OperateV3(order) => {
                 self.operator_chain.verify_order(order, &self.committees)
             }
             Command::Commit(commitment) => verify_bank(commitment, commitment.statement.bank),

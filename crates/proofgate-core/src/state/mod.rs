@@ -135,8 +135,22 @@ impl ClusterState {
             return changes.violations.push(violation);
         }
         match command {
+            // The releases that logged these commands refused later rules, and a replay must too.
+            Command::Operate(order) | Command::OperateV2(order)
+                if let Some(settings) = order::get_settings(&order)
+                    && let version @ 4.. = settings.training.get_version() =>
+            {
+                let error = proofgate_model::SettingsError::OutOfRange {
+                    parameter: "version",
+                    value: version.into(),
+                    expected: "1 to 3",
+                };
+                self.apply_order_with(order, |_, _, _, _| Err(error.into()), changes);
+            }
             Command::Operate(order) => self.apply_order(order, changes),
-            Command::OperateV2(order) => self.apply_order_with(order, Self::operate_v2, changes),
+            Command::OperateV2(order) | Command::OperateV3(order) => {
+                self.apply_order_with(order, Self::operate_v2, changes)
+            }
             Command::ReportReady(report) => self.record_readiness(&report),
             Command::WithdrawReadiness(newcomer) => self.withdraw_readiness(newcomer),
             Command::OfferSubsetKey(offer) => {

@@ -379,7 +379,12 @@ impl ClusterState {
     pub(super) fn apply_order_with(
         &mut self,
         order: Arc<Signed<Order>>,
-        operate: fn(&mut Self, Principal, Operation, &mut Changes) -> Result<(), OperationError>,
+        operate: impl FnOnce(
+            &mut Self,
+            Principal,
+            Operation,
+            &mut Changes,
+        ) -> Result<(), OperationError>,
         changes: &mut Changes,
     ) {
         let (operator, statement) = (order.signer, &order.statement);

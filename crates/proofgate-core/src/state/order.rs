@@ -189,7 +189,7 @@ impl OperatorChain {
     }
 }
 
-fn get_settings(order: &Signed<Order>) -> Option<&RoundSettings> {
+pub(super) fn get_settings(order: &Signed<Order>) -> Option<&RoundSettings> {
     match &order.statement.operation {
         Operation::Configure(settings) => Some(settings),
         Operation::Upgrade(upgrade) => Some(&upgrade.settings),

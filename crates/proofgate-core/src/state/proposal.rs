@@ -20,7 +20,7 @@ const MAX_COMMAND_BYTES: usize = 8 << 20;
 impl Command {
     pub(super) fn check_size(&self) -> Result<(), Violation> {
         let limit = match self {
-            Self::Operate(_) | Self::OperateV2(_) => MAX_ORDER_BYTES,
+            Self::Operate(_) | Self::OperateV2(_) | Self::OperateV3(_) => MAX_ORDER_BYTES,
             Self::Commit(_) | Self::Submit { .. } => MAX_COMMITMENT_MESSAGE_BYTES,
             Self::OfferSubsetKey(_) | Self::ReportReady(_) => MAX_STATEMENT_BYTES,
             // The tag of the variant takes one byte.

@@ -61,7 +61,8 @@ fn apply_order(cluster: &mut Cluster, generator: &mut Generator) {
         unix_time_s: generator.draw_u64(),
         ..create_order(&cluster.state, cluster.log.len(), operation)
     };
-    let to_command = generator.select_value(&[Command::Operate, Command::OperateV2]);
+    let to_command =
+        generator.select_value(&[Command::Operate, Command::OperateV2, Command::OperateV3]);
     cluster.apply(to_command(sign_as(OPERATOR, order).into()));
 }
 

@@ -173,6 +173,7 @@ fn announcement_is_frozen() {
             step_bits: None,
             min_variance_ratio: None,
             levels: None,
+            version: None,
         },
         duration_ms: 600_000,
         bank_count: 3_000,
@@ -394,13 +395,30 @@ fn orders_charters_and_refusals_are_frozen() {
 }
 
 #[test]
-fn every_order_is_logged_in_a_field_that_release_0_3_refuses() {
-    const LAST_FIELD_OF_RELEASE_0_3: u8 = 9;
+fn every_order_is_logged_in_a_field_that_earlier_releases_refuse() {
+    const LAST_FIELD_OF_RELEASE_0_4: u8 = 11;
     let mut cluster = Cluster::configure(&create_consortium(4));
     let order = create_order(&cluster.state, 1_000, state::Operation::Pause);
     let command = state::Command::from_order(sign_as(OPERATOR, order).into());
     let field_number = schema::Command::encode_value(&command)[0] >> 3;
-    assert!(field_number > LAST_FIELD_OF_RELEASE_0_3);
+    assert!(field_number > LAST_FIELD_OF_RELEASE_0_4);
     cluster.apply(command);
     assert_eq!(cluster.state.round_limit, Some(0));
+}
+
+#[test]
+fn replay_refuses_the_rules_that_an_earlier_release_refused() {
+    use state::Command::{Operate, OperateV2, OperateV3};
+    let commands: [fn(_) -> _; 3] = [Operate, OperateV2, OperateV3];
+    let is_applied = commands.map(|to_command| {
+        let mut cluster = Cluster::configure(&create_consortium(4));
+        let mut settings = cluster.state.settings.clone();
+        settings.training.version = Some(4);
+        settings.retained_rounds += 1;
+        let operation = state::Operation::Configure(settings.clone());
+        let order = create_order(&cluster.state, 1_000, operation);
+        cluster.apply(to_command(sign_as(OPERATOR, order).into()));
+        cluster.state.settings == settings
+    });
+    assert_eq!(is_applied, [false, false, true]);
 }

@@ -377,7 +377,7 @@ impl World {
                     .into_iter()
                     .for_each(|phase| self.count_event(format!("new term while {phase:?}")));
             }
-            Entry::Command(Command::Operate(order)) => {
+            Entry::Command(Command::Operate(order) | Command::OperateV3(order)) => {
                 let Order { id, operation, .. } = &order.statement;
                 match self.head.find_operation(*id) {
                     None => "operation superseded",

@@ -185,7 +185,12 @@ pub fn create_operate_command(
     sequence_number: usize,
     operation: Operation,
 ) -> Command {
-    Command::Operate(sign_as(OPERATOR, create_order(state, sequence_number, operation)).into())
+    // The command of release 0.3 refuses the default settings.
+    let to_command = match operation {
+        Operation::Configure(_) | Operation::Upgrade(_) => Command::from_order,
+        _ => Command::Operate,
+    };
+    to_command(sign_as(OPERATOR, create_order(state, sequence_number, operation)).into())
 }
 
 /// Returns the state that follows from the signed statements of `state` and an order to evict `evicted`.

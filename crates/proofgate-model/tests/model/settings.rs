@@ -92,7 +92,7 @@ fn inconsistent_settings_are_refused() {
             r#"the metric name "<b>" is invalid"#,
         ),
         ("metrics.'' = [0, 1]", "the metric name"),
-        ("version = 4", "version is 4"),
+        ("version = 5", "version is 5"),
         ("step_bits = 0", "step_bits is 0"),
         (
             "optimizer = 'fedavg'\nmomentum = 0.5",

@@ -315,6 +315,7 @@ fn is_ledger_only(command: &Command) -> bool {
             .all(|(subject, _)| matches!(subject, Subject::Batch(..))),
         Command::Operate(_)
         | Command::OperateV2(_)
+        | Command::OperateV3(_)
         | Command::OfferSubsetKey(_)
         | Command::ReportReady(_)
         | Command::WithdrawReadiness(_) => false,

@@ -72,6 +72,7 @@ impl Upgrade for TrainingPlan {
             step_bits: None,
             min_variance_ratio: None,
             levels: None,
+            version: None,
         }
     }
 }
