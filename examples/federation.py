@@ -6,6 +6,7 @@ Both yield the state of a saved file after each round, so that they can be score
 import argparse
 import contextlib
 import copy
+import io
 import itertools
 import sys
 import tempfile
@@ -99,9 +100,8 @@ def read_published_file(model: proofgate.Model) -> State:
     """Save `model`, and read the file as a program without proofgate would."""
     import safetensors.torch
 
-    with tempfile.NamedTemporaryFile() as file:
-        model.save(file.name)
-        return dict(safetensors.torch.load(file.read()))
+    model.save(file := io.BytesIO())
+    return dict(safetensors.torch.load(file.getvalue()))
 
 
 def parse_count(text: str) -> int:

@@ -23,10 +23,14 @@
 
 **Test:** `test_ranks_load_submit_and_stop_alike` in `python/tests/test_ranks.py`. It expected the count of the shorter clock, and now expects that of the first reader, in both orders.
 
-## Open
+## The replacement
 
-A model tester found three more loops, which `test_known_issue_ranks_stop_alike_and_on_time` shows. The package sees reads, steps and collective calls, but not which read ends the loop.
+A model tester found three more loops that failed: a read within epochs of different lengths, a second read after a long pause, and ranks that average once per epoch. The package saw reads, steps and collective calls, but not which read ends the loop, so no seventh rule could be complete.
 
-- With epochs of different lengths, a read within an epoch lets the rank with fewer steps continue alone.
-- A rank that has paused for half of the margin gets 0 from its second read after a step, as in a nested loop. That read looks like one of a loop that takes no further step.
-- Ranks that average once per epoch agree on a count of steps, so the slow one overruns by up to half of the margin. This is the cost of the fix for `PostLocalSGDOptimizer`, which was kept because its bug hung a rank.
+The caller now says it: `should_stop()` is a collective call, and `training_seconds` is each rank's own time. That deleted the agreement (197 lines, last at `fe113f88`) with its optimizer hook and its use of PyTorch's private store and counters.
+
+**Rejected:** one decision for the n-th read of each rank. It is short, but a rank that also logs the time shifts its count, which is the same guess again.
+
+**Cost:** a loop of several ranks on `training_seconds` must change one line. Reading the property in such a process logs that once. It cannot raise, because ranks that reduce the time themselves are right. Each `should_stop()` is one `all_gather_object`; only gloo was tested.
+
+**Test:** `test_ranks_load_submit_and_stop_alike`, with unequal clocks under FSDP2 and DDP, unequal epochs, reads on one rank only, and a subgroup.

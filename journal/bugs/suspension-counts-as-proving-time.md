@@ -12,6 +12,14 @@
 
 **Test:** `timing::tests::running_time_includes_slow_work_and_excludes_a_suspension`.
 
-## Open
+## A stalled disk
 
-A disk that stalls while the submission is saved still counts in full, because one sample cannot tell a stall from a slow disk. Only submissions replace samples, so a bank that skips every round without training time keeps that advice until `timings.json` is deleted. `known_issue_one_stalled_write_leaves_time_to_train` shows it.
+A disk that stalled while the submission was saved still counted in full. Only submissions replace samples, so a bank that skipped every round without training time kept that advice for good.
+
+**Fix:** measured times take more than half of a round only if they are from the last three rounds, and a preparation only if a second one confirms it. One upload suffices, since its time excludes outages.
+
+**Rejected:** deleting old samples. A slow bank that joins once a day would start from the default estimate each time, whereas a capped sample still gives it half of the round. Ages are counted in rounds, so a paused cluster expires nothing.
+
+**Cost:** a host that needs more than a third of a round to prove learns that from its second submission, and can be late twice.
+
+**Tests:** `one_stalled_write_leaves_time_to_train` and `slow_submissions_count_in_full_until_the_bank_has_skipped_rounds` in `timing.rs`.

@@ -9,7 +9,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from proofgate import _native
-from proofgate._ranks import StepAgreement
 
 
 @dataclass(frozen=True)
@@ -22,7 +21,6 @@ class Origin:
     training_round: _native.Round | None = None
     is_joined_round_end: bool = False
     """Whether the bank has joined `ended_round`, which has therefore replaced no model."""
-    agreement: StepAgreement | None = None
 
 
 @dataclass(frozen=True)

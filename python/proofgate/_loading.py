@@ -19,6 +19,7 @@ from proofgate._kept import LoadHistory, Origin, TreeHistory
 from proofgate._keras import is_keras_model
 from proofgate._matching import Matcher
 from proofgate._names import format_names, matches_pattern
+from proofgate._provenance import record_loaded_tensors
 from proofgate._sources import Source, identify_memory, is_torch_module, read_source
 from proofgate._storage import check_ranks_agree, is_sharded
 from proofgate._targets import assign_arrays
@@ -153,6 +154,8 @@ def load_model(
     if conversion:
         arrays = conversion.restore_arrays(own_source, arrays)
     assign_arrays(module, own_source, arrays)
+    trained_names = (it for it, name in loaded.items() if matcher.get_role(name) == "trained")
+    record_loaded_tensors(source, trained_names, model_hash)
     if own_source.has_adapter:
         base_names = module_only - own_source.adapter_aliases.keys()
         base_names = {name for name in base_names if not matches_pattern(name, skip)}
@@ -201,8 +204,6 @@ def load_model(
         # Its weights can outlive the module, and what it has skipped must stay known.
         if load.has_skipped_names():
             _record_tree_load(replace(load, conversion=None))
-    if origin and origin.agreement and is_torch_module(module):
-        origin.agreement.track_parameters(module.parameters())
     return load
 
 

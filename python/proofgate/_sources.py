@@ -56,6 +56,8 @@ class Source:
     has_adapter: bool = False
     """Whether it is a PEFT model, whose frozen base can come from elsewhere than the adapter."""
     adapter_aliases: dict[str, str | None] = field(default_factory=dict)
+    variables: dict[str, Any] = field(default_factory=dict)
+    """The Keras variables, of which `tensors` has copies."""
 
     def read_value(self, name: str) -> Any:
         """Return the tensor `name` with its values, even if it is offloaded."""
@@ -206,7 +208,7 @@ def _read_keras_model(model: Any) -> Source:
         name = getattr(variable, "path", variable.name)
         if name in source.tensors:
             name = f"{index}/{name}"
-        source.tensors[name], names[id(variable)] = array, name
+        source.tensors[name], source.variables[name], names[id(variable)] = array, variable, name
         # Other state is treated like a buffer of PyTorch: a matrix counts as trained.
         if kind == "statistic" or (kind == "state" and np.squeeze(array).ndim <= 1):
             source.buffer_names.add(name)

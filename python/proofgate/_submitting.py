@@ -9,6 +9,7 @@ from proofgate._loading import Load, find_module_loads
 from proofgate._matching import Matcher, is_counter, list_tied_names
 from proofgate._names import format_names, match_names
 from proofgate._precision import restore_training_dtypes
+from proofgate._provenance import check_loaded_tensors
 from proofgate._sources import Source, list_positions, read_source
 from proofgate._storage import is_meta_tensor
 from proofgate._tensors import EncodedTensor, Weights, encode_tensors
@@ -51,6 +52,10 @@ def encode_trained(
     # What was skipped for a frozen reference says nothing about the weights of another module.
     is_trained_module_known = bool(module_loads) or all(load.is_trainable for load in loads)
     _check_skipped_names(matcher, loads, skipped_names & submitted_names, is_trained_module_known)
+    # A frozen or skipped tensor can be shared with a module that has received another model.
+    own_names = (local_name for local_name, name in matches.items() if name not in skipped_names)
+    trained_names = (it for it in own_names if matcher.get_role(matches[it]) == "trained")
+    check_loaded_tensors(source, trained_names, model_hash)
     absent_names = {name for load in loads for name in load.absent_names}
     ignored_names = {
         name

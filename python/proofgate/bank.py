@@ -1,21 +1,25 @@
 """A bank and its rounds. Every call blocks, releases the GIL and can be interrupted by Ctrl-C."""
 
+import atexit
+import functools
 import itertools
 import json
 import logging
+import sys
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass
 from os import PathLike
 from pathlib import Path
+from typing import Any
 
 from proofgate import _native
 from proofgate._kept import Origin
-from proofgate._ranks import StepAgreement
 from proofgate._tensors import Weights
-from proofgate.errors import AlreadySubmittedError
+from proofgate.errors import AlreadySubmittedError, InvalidTensorError
 from proofgate.model import Model
 
 _logger = logging.getLogger("proofgate")
+atexit.register(_native.await_logging_threads)
 
 
 @dataclass(frozen=True)
@@ -76,6 +80,35 @@ def _parse_report(text: str) -> Report | None:
     )
 
 
+def _convert_metrics(metrics: Mapping[str, float]) -> dict[str, float]:
+    if not hasattr(metrics, "items"):
+        raise InvalidTensorError(
+            f"metrics is a {type(metrics).__name__}; expected a mapping from names to numbers"
+        )
+    values = {}
+    for name, value in metrics.items():
+        try:
+            values[str(name)] = float(value)
+        except (TypeError, ValueError, OverflowError, RuntimeError) as error:
+            raise InvalidTensorError(
+                f'metric "{name}" is {value!r:.80}; expected one number, or no entry'
+            ) from error
+    return values
+
+
+def _is_one_of_several_ranks() -> bool:
+    module = sys.modules.get("torch.distributed.distributed_c10d")
+    return module is not None and module.is_initialized() and module.get_world_size() > 1
+
+
+@functools.cache
+def _warn_about_own_clock() -> None:
+    _logger.warning(
+        "training_seconds differs between the ranks of torch.distributed; if their steps make"
+        " collective calls, end the loop with training_round.should_stop() on all of them"
+    )
+
+
 @dataclass(frozen=True)
 class RoundEnd:
     """The verified end of a round."""
@@ -102,9 +135,7 @@ class Round:
         self._native, self._bank = native, bank
         self._end: RoundEnd | None = None
         self.number = native.get_number()
-        self._agreement = StepAgreement(bank, native)
-        origin = Origin(bank, self.number - 1, native, agreement=self._agreement)
-        self.model = Model(native.get_model(), origin)
+        self.model = Model(native.get_model(), Origin(bank, self.number - 1, native))
         self.l2_bound, self.coordinate_bound = native.get_bounds()
         self.metric_ranges = native.get_metric_ranges()
 
@@ -121,10 +152,25 @@ class Round:
         """The time until training should stop, or 0.
 
         It leaves the time that this bank needs to prove and upload an update, and a margin for one
-        outage: 15 s, or a quarter of the round if that is less. After `load_into`, it reaches 0
-        after the same step of the module's optimizer on all ranks of `torch.distributed`.
+        outage: 15 s, or a quarter of the round if that is less. It is this process's own time,
+        so ranks of `torch.distributed` end their loop with `should_stop`.
         """
-        return self._agreement.get_training_seconds()
+        if _is_one_of_several_ranks():
+            _warn_about_own_clock()
+        return self._native.get_training_seconds()
+
+    def should_stop(self, group: Any = None) -> bool:
+        """Return whether `training_seconds` is 0, here or on another rank of `torch.distributed`.
+
+        With several ranks this is a collective call, which every rank of the process group `group`
+        must make at the same point. By default those are all ranks.
+        """
+        answers = [self._native.get_training_seconds() == 0]
+        if _is_one_of_several_ranks():
+            distributed, own_answer = sys.modules["torch.distributed"], answers[0]
+            answers *= distributed.get_world_size(group)
+            distributed.all_gather_object(answers, own_answer, group)
+        return any(answers)
 
     @property
     def silence_timeout_seconds(self) -> float:
@@ -134,18 +180,19 @@ class Round:
     def submit(self, weights: Weights, metrics: Mapping[str, float] | None = None) -> Receipt:
         """Clip, mask, prove and send the difference between `weights` and `model`.
 
-        `weights` is the trained module or Keras model, or its tensors by name or as a list.
+        `weights` is the trained module or Keras model, or its tensors by name or as a list. They
+        must have been trained from `model`.
         `metrics` has this bank's values of any of `metric_ranges`; only their means are revealed.
 
         A round has one submission per bank. A call with the same weights returns the same receipt,
         whatever its metrics, and one with other weights raises `AlreadySubmittedError`. Also raises
         `InvalidTensorError`, `RefusedError`, `OutcomeUnknownError` or `ServiceTimeoutError`.
         """
-        values = {name: float(value) for name, value in (metrics or {}).items()}
+        values = _convert_metrics({} if metrics is None else metrics)
         digest, path, clipping, conflict = self._native.submit(
             self.model._encode_trained(weights), values
         )
-        receipt = Receipt(self.number, digest, path, Clipping(*clipping) if clipping else None)
+        receipt = Receipt(self.number, digest, Path(path), clipping and Clipping(*clipping))
         if conflict is not None:
             raise AlreadySubmittedError(conflict, receipt)
         return receipt

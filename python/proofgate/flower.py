@@ -32,7 +32,7 @@ from flwr.common import (
 from flwr.compat.common import recorddict_compat
 from numpy.typing import NDArray
 
-from proofgate._flower_noise import record_arrays_before_noise
+from proofgate._flower_mods import adapt_mods
 from proofgate._kept import LoadHistory
 from proofgate._precision import infer_training_dtypes, round_array
 from proofgate._sources import list_positions
@@ -63,9 +63,9 @@ def run_client(
 
     Each round sends the train message of Flower's FedAvg, with `train_config` and "server-round".
     If the operator has declared metrics, the evaluate message comes first, and the declared ones
-    among the metrics of both replies are reported. `node_config` and `run_config` go into the
-    `Context`. With `keep_statistics`, the client gets its own running statistics back, until the
-    operator replaces the model.
+    among the metrics of both replies are reported; none if the evaluation fails. `node_config` and
+    `run_config` go into the `Context`. With `keep_statistics`, the client gets its own running
+    statistics back, until the operator replaces the model.
 
     The number of examples does not set the bank's weight. A round is logged and skipped if the
     client fails, has 0 examples or diverges, and if the submission is refused or fails.
@@ -75,11 +75,12 @@ def run_client(
     """
     app = client if isinstance(client, ClientApp) else ClientApp(lambda context: client.to_client())
     arrays_before_noise: list[Array] = []
-    app = record_arrays_before_noise(app, arrays_before_noise)
+    app = adapt_mods(app, train_config or {}, arrays_before_noise)
     context = Context(0, bank.id, dict(node_config or {}), RecordDict(), dict(run_config or {}))
     kept_roles = {"local", "statistic"} if keep_statistics else {"local"}
     kept_arrays: _Arrays = {}
     history = LoadHistory()
+    evaluated_names: set[str] = set()
     receipts = []
     for training_round in bank.iterate_rounds(round_count):
         model, number = training_round.model, training_round.number
@@ -95,12 +96,14 @@ def run_client(
         arrays |= kept_arrays
         arrays = {name: arrays[name] for name in order or model}
         exchange = _Exchange(app, context, number, arrays, order)
-        evaluation: _Metrics = {}
+        evaluation: _Metrics | None = {}
         if training_round.metric_ranges:
             try:
                 evaluation = exchange.evaluate(evaluate_config or {})
             except _NoResultError as error:
-                _log_failure(f"round {number} gets no evaluation", error)
+                _log_failure(f"round {number} gets no metrics", error)
+                evaluation = None
+            evaluated_names.update(evaluation or ())
         arrays_before_noise.clear()
         try:
             trained, metrics = exchange.train(train_config or {})
@@ -118,7 +121,10 @@ def run_client(
             for name, array in zip(trained, arrays_before_noise, strict=True):
                 if name in kept_arrays and model.get_role(name) == "local":
                     kept_arrays[name] = array.numpy()
-        metrics = _select_metrics(metrics | evaluation, training_round.metric_ranges)
+        # A score on the training rows must not stand in for a missing one on held-out rows.
+        metrics = {name: metrics[name] for name in metrics.keys() - evaluated_names}
+        metrics = {} if evaluation is None else metrics | evaluation
+        metrics = _select_metrics(metrics, training_round.metric_ranges)
         try:
             weights = _remove_rounding(model, arrays, _average_ties(model, trained))
             receipts.append(training_round.submit(weights, metrics))

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 from os import PathLike
 from pathlib import Path
-from typing import Any, Literal
+from typing import Any, BinaryIO, Literal
 
 from numpy.typing import NDArray
 
@@ -13,6 +13,7 @@ from proofgate._lists import find_variances
 from proofgate._loading import Load, list_bank_loads, load_model
 from proofgate._matching import Matcher
 from proofgate._names import matches_pattern
+from proofgate._provenance import check_base_hash, check_model_was_read, record_read
 from proofgate._sources import find_ties, list_positions, read_source
 from proofgate._submitting import encode_trained
 from proofgate._tensors import (
@@ -34,6 +35,7 @@ class Model(Mapping[str, NDArray[Any]]):
 
     def __init__(self, native: _native.Model, origin: Origin | None = None) -> None:
         self._native, self._origin, self._matcher = native, origin, Matcher(native)
+        self._bank_key = origin.bank.get_key() if origin else None
         self._loads: dict[int, Load] = {}
         self._arrays: dict[str, NDArray[Any]] = {}
 
@@ -41,6 +43,7 @@ class Model(Mapping[str, NDArray[Any]]):
         if name not in self:
             raise KeyError(name)
         if name not in self._arrays:
+            record_read(self._bank_key, self.hash)
             self._arrays.setdefault(name, self._matcher.copy_array(name))
         return self._arrays[name]
 
@@ -100,18 +103,24 @@ class Model(Mapping[str, NDArray[Any]]):
         load = load_model(
             self._matcher, self._origin, module, keep_statistics, _list_patterns(skip)
         )
+        record_read(self._bank_key, self.hash)
         for key, earlier in list(self._loads.items()):
             if earlier.is_tree_unreferenced() and load.repeats_load(earlier):
                 self._loads.pop(key, None)
         self._loads[load.module_id] = load
 
-    def save(self, path: str | PathLike[str]) -> None:
+    def save(self, path: str | PathLike[str] | BinaryIO) -> None:
         """Write the model as a safetensors file, whose SHA-256 hash is `hash`.
 
         An existing file is replaced atomically, so a process that has mapped it is not affected.
-        A file that this process has open for writing is written in place.
+        If this process has it open for writing and it is not empty, that raises `OSError`: pass the
+        file object instead, which is written at its position.
         """
-        if Path(path).exists() and not Path(path).is_file():  # A pipe or a device.
+        record_read(self._bank_key, self.hash)
+        if not isinstance(path, str | PathLike):
+            path.write(self._native.to_bytes())
+            path.flush()
+        elif Path(path).exists() and not Path(path).is_file():  # A pipe or a device.
             Path(path).write_bytes(self._native.to_bytes())
         else:
             self._native.write_file(path)
@@ -120,9 +129,11 @@ class Model(Mapping[str, NDArray[Any]]):
         """Encode `weights` under the names of the model."""
         if weights is self:
             return encode_trained(self._matcher, [], [], weights)
-        bank_key = self._origin.bank.get_key() if self._origin else None
+        if isinstance(weights, Model):
+            check_base_hash(weights.hash, self.hash)
+        check_model_was_read(self._bank_key, self.hash)
         own_loads = list(self._loads.values())
-        bank_loads = list_bank_loads(bank_key, self.hash, own_loads)
+        bank_loads = list_bank_loads(self._bank_key, self.hash, own_loads)
         return encode_trained(self._matcher, own_loads, bank_loads, weights)
 
 

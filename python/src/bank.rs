@@ -1,6 +1,6 @@
 //! A bank and its rounds.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Instant};
+use std::{collections::BTreeMap, ffi::OsString, path::PathBuf, time::Instant};
 
 use proofgate_client::{BankConfig, Error};
 use proofgate_core::RoundResult;
@@ -14,10 +14,11 @@ use crate::{
 };
 
 /// The submission digest, the receipt file, the fields of the clip report, and the error message
-/// if the receipt is for another update.
+/// if the receipt is for another update. Converting a `PathBuf` would run Python code; see
+/// [`crate::logging`].
 type Receipt = (
     String,
-    PathBuf,
+    OsString,
     Option<(f64, f64, usize, bool)>,
     Option<String>,
 );
@@ -153,7 +154,7 @@ impl Round {
         });
         Ok((
             accepted.receipt.acceptance.submission.to_string(),
-            self.bank.get_receipt_path(self.get_number()),
+            self.bank.get_receipt_path(self.get_number()).into(),
             clipping,
             conflict,
         ))

@@ -15,6 +15,7 @@ mod _native {
         bank::{Bank, Round},
         doctor::diagnose_bank,
         identity::{create_signing_request, describe_identity, install_certificate},
+        logging::await_logging_threads,
         model::Model,
     };
 

@@ -206,6 +206,25 @@ bank.await_next_round()"""
     assert (process.returncode, output.strip()) == (0, expected_hash), errors
 
 
+def test_a_daemon_thread_that_logs_in_submit_does_not_abort_the_exit(create_cluster):
+    # The filter wakes while the destructor delays the finalization of the interpreter.
+    script = """import logging, threading, time
+class SlowModule:
+    def __del__(self, sleep=time.sleep):
+        sleep(1)
+sys.modules["slow"], is_logging = SlowModule(), threading.Event()
+logging.getLogger("proofgate").addFilter(lambda record: is_logging.set() or time.sleep(0.5))
+training_round = bank.await_next_round()
+weights = {"weights": training_round.model["weights"] + 1e6}
+threading.Thread(target=training_round.submit, args=[weights], daemon=True).start()
+assert is_logging.wait(60)"""
+    cluster = create_cluster(WEIGHTS)
+    cluster.open_rounds(1)
+    with start_script(script, cluster) as process:
+        errors = process.communicate(timeout=120)[1]
+    assert process.returncode == 0, errors
+
+
 def test_a_forked_process_fails_instead_of_hanging(create_cluster):
     script = "os.wait() if os.fork() else bank.await_next_round()"
     with start_script(script, create_cluster(WEIGHTS)) as process:

@@ -11,6 +11,7 @@ import pytest
 import torch
 from flwr.app import Array, ArrayRecord, Error, Message, MetricRecord, RecordDict
 from flwr.client import NumPyClient
+from flwr.client.mod import secagg_mod, secaggplus_mod
 from flwr.clientapp import ClientApp
 from proofgate.flower import run_client
 from scripted_bank import SUBMISSION_ERRORS, ScriptedBank
@@ -289,3 +290,39 @@ def test_tied_arrays_with_different_noise_are_averaged(tmp_path):
     run_client(bank, IndexClient(), train_config={"step": 0.5}, tensor_names=sorted(weights))
     expected = {"bias": [1, 1], "embedding": [1.75, 1.75], "head": [1.75, 1.75]}
     np.testing.assert_equal(bank.submissions, [expected])
+
+
+@pytest.mark.parametrize(
+    ("evaluations", "expected"),
+    [([None], {}), ([{"auc": 0.6}, {}], {"steps": 5}), ([{"auc": 0.6}], {"auc": 0.6, "steps": 5})],
+)
+def test_a_training_score_does_not_replace_a_missing_evaluation(tmp_path, evaluations, expected):
+    class Client(NumPyClient):
+        def fit(self, parameters, config):
+            return parameters, 10, {"auc": 0.99, "steps": 5}
+
+        def evaluate(self, parameters, config):
+            return 0.0, 10, dict(evaluations[config["server-round"] - 1])
+
+    model = proofgate.write_initial_model(tmp_path / "model", [np.zeros(1)])
+    bank = ScriptedBank(model, [None] * (len(evaluations) - 1))
+    bank.metric_ranges = {"auc": (0, 1), "steps": (0, 10)}
+    assert len(run_client(bank, Client())) == len(evaluations)
+    assert bank.metrics == expected
+
+
+@pytest.mark.parametrize("mod", [secagg_mod, secaggplus_mod])
+def test_the_secure_aggregation_of_flower_is_replaced(tmp_path, mod):
+    bank = ScriptedBank(proofgate.write_initial_model(tmp_path / "model", [np.zeros(1)] * 2), [])
+    app = ClientApp(lambda context: IndexClient().to_client(), [mod])
+    run_client(bank, app, train_config={"step": 0.5})
+    np.testing.assert_equal(bank.submissions, [{"0": [0], "1": [0.5]}])
+
+
+@pytest.mark.parametrize("name", ["fixedclipping_mod", "adaptiveclipping_mod"])
+@pytest.mark.parametrize("module_name", ["flwr.client.mod", "flwr.clientapp.mod"])
+def test_a_mod_that_needs_the_noise_of_a_server_is_named(tmp_path, module_name, name):
+    bank = ScriptedBank(proofgate.write_initial_model(tmp_path / "model", [np.zeros(1)]), [])
+    app = create_echo_app([], [getattr(importlib.import_module(module_name), name)])
+    with pytest.raises(proofgate.ProofgateError, match=f"{name}.*clipping_norm"):
+        run_client(bank, app)

@@ -3,6 +3,8 @@
 import hashlib
 import os
 import subprocess
+import tempfile
+from pathlib import Path
 
 import numpy as np
 import proofgate
@@ -48,6 +50,14 @@ def test_an_invalid_tensor_is_named(open_round, change, message):
     weights = {name: value for name, value in (WEIGHTS | change).items() if value is not None}
     with pytest.raises(proofgate.InvalidTensorError, match=message):
         open_round.submit(weights)
+
+
+@pytest.mark.parametrize("value", [None, "high", [0.5, 0.6], np.ones(2), torch.ones(2), 10**400])
+def test_a_metric_that_is_no_number_is_named(open_round, value):
+    with pytest.raises(proofgate.InvalidTensorError, match='metric "auc" is .*expected one number'):
+        open_round.submit(WEIGHTS, {"auc": value})
+    with pytest.raises(proofgate.InvalidTensorError, match="metrics is a list"):
+        open_round.submit(WEIGHTS, [value])
 
 
 def test_an_invalid_tensor_does_not_use_up_the_round(open_round):
@@ -192,13 +202,21 @@ def test_saving_does_not_change_the_file_that_a_reader_has_opened(tmp_path):
     assert hashlib.sha256(path.read_bytes()).hexdigest() == model.hash
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an open file is written in place")
-def test_known_issue_saving_does_not_change_a_writable_mapping(tmp_path):
+def test_saving_does_not_change_a_writable_mapping(tmp_path):
     previous = proofgate.write_initial_model(path := tmp_path / "model", {"bias": np.zeros(3)})
     mapping = np.memmap(path)
-    model = proofgate.write_initial_model(path, {"bias": np.ones(3)})
+    with pytest.raises(OSError, match="has it open for writing.*close it first"):
+        proofgate.write_initial_model(path, {"bias": np.ones(3)})
     assert hashlib.sha256(mapping).hexdigest() == previous.hash
-    assert hashlib.sha256(path.read_bytes()).hexdigest() == model.hash
+
+
+def test_a_model_can_be_saved_to_a_new_temporary_file_or_a_file_object(tmp_path):
+    with tempfile.NamedTemporaryFile() as file:
+        model = proofgate.write_initial_model(file.name, WEIGHTS)
+        assert hashlib.sha256(file.read()).hexdigest() == model.hash
+    with tempfile.NamedTemporaryFile() as file:
+        model.save(file)
+        assert hashlib.sha256(Path(file.name).read_bytes()).hexdigest() == model.hash
 
 
 def test_a_model_can_be_saved_to_a_pipe(tmp_path):

@@ -21,8 +21,8 @@ impl Session {
             (announcement.to_context()).map_or(0, |it| Body::get_length(&it.parameters));
         let duration = Duration::from_millis(announcement.duration_ms);
         let link = self.describe_link(round.min_upload_rate);
-        let lead_time =
-            Timings::load(self.get_directory()).compute_lead_time(body_length, duration, link);
+        let timings = Timings::load(self.get_directory());
+        let lead_time = timings.compute_lead_time(round.get_number(), body_length, duration, link);
         (round.deadline.checked_sub(lead_time)).unwrap_or_else(Instant::now)
     }
 
@@ -45,6 +45,7 @@ impl Session {
         }
         let body_length = prepared.body_length;
         let sample = Sample {
+            round: prepared.get_header().round,
             body_length,
             preparation: prepared.preparation_time,
             upload: (prepared.outgoing.record.lock()).estimate_duration(body_length),

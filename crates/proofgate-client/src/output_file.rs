@@ -9,7 +9,7 @@ use std::{
 
 /// Replaces the file at `path` atomically, so that a reader or a crash never sees a partial file.
 /// It follows symbolic links, and keeps the mode of an existing file. A file that this process has open
-/// for writing, such as a temporary one, is written in place, so that its descriptor sees `contents`.
+/// for writing is refused, unless it is empty, like a new temporary one, and so has no mapping.
 pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     // This fails for a cycle of links.
     let previous = path.try_exists()?.then(|| fs::metadata(path)).transpose()?;
@@ -17,8 +17,14 @@ pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     if previous.as_ref().is_some_and(|it| !it.is_file()) {
         return Err(io::Error::other("it is not a regular file"));
     }
-    if previous.as_ref().is_some_and(is_open_for_writing) {
-        return fs::write(path, contents);
+    match previous.as_ref().filter(|it| is_open_for_writing(it)) {
+        Some(file) if file.len() == 0 => return fs::write(path, contents),
+        Some(_) => {
+            return Err(io::Error::other(
+                "this process has it open for writing, so replacing it would leave that descriptor stale, and overwriting it would change its mappings; close it first, or write through the open file",
+            ));
+        }
+        None => {}
     }
     let mut path = std::path::absolute(path)?;
     while path.is_symlink() {

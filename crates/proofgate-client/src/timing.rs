@@ -9,6 +9,9 @@ use tokio::time::{Instant, timeout};
 const FILE_NAME: &str = "timings.json";
 /// The slowest of this many submissions is the estimate.
 const SAMPLE_COUNT: usize = 3;
+/// The samples of this many rounds can take more than half of a round. Older ones cannot, so a bank
+/// that they left no time to train, and that has therefore measured nothing since, tries again.
+const RECENT_ROUND_COUNT: u64 = 3;
 /// Before its first submission, a bank is assumed to prove at a fifth of the speed of one current core.
 const DEFAULT_PREPARATION_BYTES_PER_SECOND: f64 = 2e6;
 const PREPARATION_HEADROOM: f64 = 1.5;
@@ -19,6 +22,8 @@ const LOSSY_WINDOW_BYTES: f64 = 17_600.0;
 /// The times of one submission.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Sample {
+    #[serde(default)]
+    pub round: u64,
     pub body_length: usize,
     /// Quantizing, proving and saving, unless an earlier process did that.
     pub preparation: Option<Duration>,
@@ -84,35 +89,45 @@ impl Timings {
         }
     }
 
-    /// Returns how long before the deadline a bank should start to submit a body of `body_length`.
+    /// Returns how long before the deadline of `round` a bank should start to submit a body of `body_length`.
     ///
     /// The upload then ends an outage margin before the deadline, so an outage of that length that
     /// interrupts it ends by the deadline, and the round waits for the remainder.
     pub fn compute_lead_time(
         &self,
+        round: u64,
         body_length: usize,
         round_duration: Duration,
         link: LinkEstimate,
     ) -> Duration {
         let (length, round_s) = (body_length as f64, round_duration.as_secs_f64());
-        let find_slowest = |get_time: fn(&Sample) -> Option<Duration>| {
+        // The slowest time of all, and the slowest that `min_count` recent samples have reached.
+        let find_slowest = |get_time: fn(&Sample) -> Option<Duration>, min_count: usize| {
             let scale = |it: &Sample| {
                 Some(get_time(it)?.as_secs_f64() * length / it.body_length.max(1) as f64)
             };
-            self.0.iter().filter_map(scale).reduce(f64::max)
+            let recent =
+                (self.0.iter()).filter(|it| round.abs_diff(it.round) <= RECENT_ROUND_COUNT);
+            let mut recent = Vec::from_iter(recent.filter_map(scale));
+            recent.sort_by(|left, right| right.total_cmp(left));
+            let slowest = self.0.iter().filter_map(scale).reduce(f64::max)?;
+            Some([slowest, recent.get(min_count - 1).copied().unwrap_or(0.0)])
         };
-        let preparation_s = find_slowest(|it| it.preparation)
-            .unwrap_or(length / DEFAULT_PREPARATION_BYTES_PER_SECOND);
+        // One slow preparation can be a stalled disk, whereas an upload's time excludes its outages.
+        let preparation_s = find_slowest(|it| it.preparation, 2)
+            .unwrap_or([length / DEFAULT_PREPARATION_BYTES_PER_SECOND; 2]);
         // What is not a measured upload must leave time to train.
         let estimate = |rate: Option<f64>, max_share: f64| {
             rate.map_or(0.0, |rate| (length / rate).min(round_s * max_share))
         };
-        let upload_s = find_slowest(|it| it.upload).unwrap_or_else(|| {
-            estimate(Some(link.min_upload_rate.into()), 0.25)
-                .max(estimate(link.find_loss_limit(), 0.5))
+        let assumed_s = estimate(Some(link.min_upload_rate.into()), 0.25)
+            .max(estimate(link.find_loss_limit(), 0.5));
+        let upload_s = find_slowest(|it| it.upload, 1).unwrap_or([assumed_s; 2]);
+        let [slowest_s, confirmed_s] = [0, 1].map(|index| {
+            let upload_s = upload_s[index].max(estimate(link.download_rate, 0.5));
+            preparation_s[index] * PREPARATION_HEADROOM + upload_s * UPLOAD_HEADROOM
         });
-        let upload_s = upload_s.max(estimate(link.download_rate, 0.5));
-        let work_s = preparation_s * PREPARATION_HEADROOM + upload_s * UPLOAD_HEADROOM;
+        let work_s = slowest_s.min(confirmed_s.max(round_s / 2.0));
         let reconnection = STALL_TIMEOUT + link.round_trip * RECONNECT_ROUND_TRIP_COUNT;
         // A file with absurd times must not overflow the sum.
         Duration::from_secs_f64(work_s.min(round_s))
@@ -134,7 +149,8 @@ mod tests {
     };
 
     fn compute_lead_s(timings: &Timings, round_s: u64, link: LinkEstimate) -> f64 {
-        (timings.compute_lead_time(BODY_LENGTH, Duration::from_secs(round_s), link)).as_secs_f64()
+        (timings.compute_lead_time(1, BODY_LENGTH, Duration::from_secs(round_s), link))
+            .as_secs_f64()
     }
 
     #[test]
@@ -142,6 +158,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let record = |body_length, preparation_s, upload_s: Option<u64>| {
             let sample = Sample {
+                round: 1,
                 body_length,
                 preparation: Some(Duration::from_secs(preparation_s)),
                 upload: upload_s.map(Duration::from_secs),
@@ -168,22 +185,30 @@ mod tests {
         assert_eq!(running_time, STALL_TIMEOUT);
     }
 
-    #[tokio::test(start_paused = true)]
-    #[should_panic(expected = "known issue: one stalled write leaves no time to train")]
-    async fn known_issue_one_stalled_write_leaves_time_to_train() {
-        let mut timings = Timings(Vec::new());
-        for seconds in [1, 1, 14] {
-            let write = tokio::time::sleep(Duration::from_secs(seconds));
-            timings.0.push(Sample {
-                body_length: BODY_LENGTH,
-                preparation: Some(measure_running_time(write).await.1),
-                upload: Some(Duration::ZERO),
-            });
-        }
-        assert!(
-            compute_lead_s(&timings, 20, LINK) < 20.0,
-            "known issue: one stalled write leaves no time to train"
-        );
+    /// Returns the lead time in `round`, of 20 s, after the preparations of rounds 1, 2 and so on.
+    fn compute_lead_after(round: u64, preparations_s: &[u64], upload_s: u64) -> u64 {
+        let samples = (1..).zip(preparations_s).map(|(round, &seconds)| Sample {
+            round,
+            body_length: BODY_LENGTH,
+            preparation: Some(Duration::from_secs(seconds)),
+            upload: Some(Duration::from_secs(upload_s)),
+        });
+        let timings = Timings(samples.collect());
+        (timings.compute_lead_time(round, BODY_LENGTH, Duration::from_secs(20), LINK)).as_secs()
+    }
+
+    #[test]
+    fn one_stalled_write_leaves_time_to_train() {
+        assert_eq!(compute_lead_after(4, &[1, 1, 14], 0), 10 + 6);
+        assert_eq!(compute_lead_after(2, &[14], 0), 10 + 6);
+    }
+
+    #[test]
+    fn slow_submissions_count_in_full_until_the_bank_has_skipped_rounds() {
+        assert_eq!(compute_lead_after(4, &[1, 14, 14], 0), 20 + 6);
+        assert_eq!(compute_lead_after(6, &[1, 14, 14], 0), 10 + 6);
+        assert_eq!(compute_lead_after(4, &[0], 16), 20 + 6);
+        assert_eq!(compute_lead_after(5, &[0], 16), 10 + 6);
     }
 
     #[test]
@@ -210,7 +235,7 @@ mod tests {
     #[test]
     fn file_of_release_0_2_is_read_and_absurd_times_are_limited() {
         let time = r#"{"secs":18446744073709551615,"nanos":0}"#;
-        let json = format!(r#"[{{"body_length":0,"preparation":{time},"upload":null}}]"#);
+        let json = format!(r#"[{{"body_length":0,"preparation":{time},"upload":{time}}}]"#);
         let timings = Timings(serde_json::from_str(&json).unwrap());
         assert_eq!(compute_lead_s(&timings, 600, LINK), 616.0);
     }

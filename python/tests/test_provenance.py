@@ -1,0 +1,92 @@
+"""An update is computed against the round's model. These tests need no cluster."""
+
+import copy
+from types import SimpleNamespace
+
+import keras
+import numpy as np
+import proofgate
+import pytest
+from proofgate._kept import Origin
+from torch import nn
+
+pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
+
+
+@pytest.fixture
+def create_model(tmp_path):
+    """Return a function that gives the bank of this test a model whose values nothing has read."""
+
+    def create(weights):
+        native = proofgate.write_initial_model(tmp_path / "model", weights)._native
+        proofgate._provenance._read_hashes.discard(native.compute_hash())
+        return proofgate.Model(native, Origin(SimpleNamespace(get_key=lambda: str(tmp_path)), 1))
+
+    return create
+
+
+def assert_refused(model, weights):
+    with pytest.raises(proofgate.InvalidTensorError, match=f"trains model {model.hash:.16}"):
+        model._encode_trained(weights)
+
+
+def create_network():
+    return nn.Sequential(nn.Linear(2, 2).requires_grad_(False), nn.Linear(2, 1))
+
+
+def create_keras_network():
+    return keras.Sequential([keras.Input((2,)), keras.layers.Dense(1)])
+
+
+@pytest.mark.parametrize(
+    ("create", "convert"),
+    [
+        (create_network, lambda network: network),
+        (create_network, nn.Module.state_dict),
+        (create_network, nn.DataParallel),
+        (create_keras_network, lambda network: network),
+    ],
+)
+def test_a_module_of_an_earlier_round_is_refused_until_it_is_loaded(create_model, create, convert):
+    earlier, current, network = create_model(create()), create_model(create()), create()
+    earlier.load_into(network)
+    current.load_into(create())
+    assert_refused(current, convert(network))
+    current.load_into(network)
+    assert len(current._encode_trained(convert(network))) == 2
+    earlier.load_into(convert(network) if convert is nn.DataParallel else network)
+    assert_refused(current, convert(network))
+
+
+def test_a_module_of_an_earlier_round_is_refused_in_another_dtype(create_model):
+    create_model(create_network()).load_into(network := create_network())
+    (current := create_model(create_network())).load_into(create_network())
+    assert_refused(current, network.double())
+
+
+def test_copies_are_refused_if_only_another_model_was_read(create_model):
+    earlier, current = (create_model({"weight": np.full(2, value, "f4")}) for value in (0.1, 0.2))
+    trained = {"weight": earlier["weight"] + 1}
+    assert_refused(current, trained)
+    earlier.load_into(tree := {"weight": np.zeros(2, "f4")})
+    assert_refused(current, copy.deepcopy(tree))
+    assert len(current._encode_trained({"weight": current["weight"] + 1})) == 1
+    assert_refused(current, earlier)
+
+
+def test_a_later_load_through_a_wrapper_or_a_state_dict_counts(create_model):
+    for convert in (nn.DataParallel, nn.Module.state_dict):
+        earlier, current, network = (create_network() for _ in range(3))
+        create_model(earlier).load_into(network)
+        (current := create_model(current)).load_into(convert(network))
+        assert len(current._encode_trained(network)) == 2
+
+
+def test_a_reference_with_an_earlier_model_may_share_the_frozen_base(create_model):
+    earlier, current, network, reference = (create_network() for _ in range(4))
+    current[0], reference[0] = earlier[0], network[0]
+    earlier, current = create_model(earlier), create_model(current)
+    current.load_into(network)
+    earlier.load_into(reference)
+    assert len(current._encode_trained(network.state_dict())) == 2
+    assert_refused(current, reference)
