@@ -91,3 +91,23 @@ pub(crate) fn estimate_norm(bins: &[NormBin], mut rank: u32) -> f64 {
     }
     0.0
 }
+
+/// Returns the number of banks in `bins`.
+pub(crate) fn count_banks(bins: &[NormBin]) -> u32 {
+    bins.iter().map(|bin| bin.count).sum()
+}
+
+/// Returns the number of banks whose norm is below the first edge. For the weights, those are the *idle* banks.
+pub(crate) fn count_idle(bins: &[NormBin]) -> u32 {
+    let first = bins.first().filter(|bin| bin.minimum == 0.0);
+    first.map_or(0, |bin| bin.count)
+}
+
+/// Returns `bins` without up to `max_count` of the banks whose norm is below the first edge.
+pub(crate) fn remove_idle(bins: &[NormBin], max_count: u32) -> Vec<NormBin> {
+    let (idle_count, mut bins) = (count_idle(bins), bins.to_vec());
+    if let Some(first) = bins.first_mut() {
+        first.count -= idle_count.min(max_count);
+    }
+    bins
+}

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::histogram::estimate_norm;
+use crate::histogram::{count_banks, estimate_norm, remove_idle};
 use crate::{Model, NormBin};
 
 /// The first L2 bound on the weights is a generous guess. Their scale and the next bound follow
@@ -37,6 +37,8 @@ pub struct GainRule {
     /// and at least this many.
     min_upper_count: u32,
     slope: f64,
+    /// Whether idle banks do not count as participants.
+    omits_idle: bool,
 }
 
 impl GainRule {
@@ -46,6 +48,7 @@ impl GainRule {
                 upper_divisor: 4,
                 min_upper_count: MIN_UPPER_BANK_COUNT,
                 slope: 1.5,
+                omits_idle: false,
             };
         }
         Self {
@@ -53,12 +56,14 @@ impl GainRule {
             // By default, that is over a quarter of the roster, however many honest banks are absent.
             min_upper_count: MIN_UPPER_BANK_COUNT.max(min_participants / 2 + 1),
             slope: 3.0,
+            omits_idle: version > 3,
         }
     }
 
     /// Returns the gain for the norms in `bins`.
     pub fn compute_gain(&self, bins: &[NormBin]) -> f64 {
-        let bank_count: u32 = bins.iter().map(|bin| bin.count).sum();
+        let bins = &remove_idle(bins, if self.omits_idle { u32::MAX } else { 0 });
+        let bank_count = count_banks(bins);
         let upper_count = (bank_count.div_ceil(self.upper_divisor)).max(self.min_upper_count);
         let upper_norm = estimate_norm(bins, bank_count.saturating_sub(upper_count));
         let excess = upper_norm / estimate_norm(bins, bank_count / 2) - 1.0;
@@ -132,12 +137,11 @@ impl RiseLimit {
     pub(crate) fn compute_max_median(
         &self,
         bins: &[NormBin],
-        participant_count: u32,
         gain: f64,
         steady_median: f64,
         is_guess: bool,
     ) -> f64 {
-        let rank = participant_count.saturating_sub(self.report_count);
+        let rank = count_banks(bins).saturating_sub(self.report_count);
         let supported = (gain * estimate_norm(bins, rank)).max(steady_median);
         if self.is_after_warm_up && !is_guess {
             return supported.min(2.0 * steady_median);

@@ -11,7 +11,8 @@ use crate::{
     ClipReport, MAX_METRIC_COUNT, Metric, MetricMean, ModelError, NormBin, NormSummary, RiseLimit,
     SegmentPlan, SettingsError, TrainingPlan, UpdateProfile,
     histogram::{
-        NormScale, STATISTICS_SCALE, VERSION_1_STATISTICS_SCALE, WEIGHTS_SCALE, estimate_norm,
+        NormScale, STATISTICS_SCALE, VERSION_1_STATISTICS_SCALE, WEIGHTS_SCALE, count_banks,
+        count_idle, estimate_norm, remove_idle,
     },
     plan::{ReportPlan, check_coordinate_steps},
     profile::{INITIAL_BOUND_FRACTION, STATISTICS_MULTIPLE},
@@ -23,7 +24,8 @@ use crate::{
 pub struct RoundReport {
     /// The L2 bound of the round, in model units.
     pub l2_bound: f64,
-    /// The median L2 norm of the weights before clipping, estimated from `norm_histogram`.
+    /// The median L2 norm of the weights before clipping, estimated from `norm_histogram`. From version 4
+    /// of the rules on, banks with unchanged weights do not count, and it is 0 if no other is left.
     pub median_l2_norm: f64,
     /// The number of banks whose weights or running statistics a bound changed.
     pub clipped_count: u32,
@@ -72,32 +74,42 @@ pub fn evaluate_aggregate(
 
     let norm_histogram =
         WEIGHTS_SCALE.build_bins(weights_sums.iter().map(count_flags), participant_count);
-    let estimate_median = |bins: &[NormBin]| estimate_norm(bins, participant_count / 2);
+    // From version 4 of the rules on, a bank that has not trained says nothing about a bound.
+    let (idle_count, min_count) = match plan.version.and(rise_limit) {
+        Some(limit) => (count_idle(&norm_histogram), limit.report_count),
+        None => (0, 0),
+    };
+    let is_measured = |bins: &[NormBin]| idle_count == 0 || count_banks(bins) >= min_count;
+    let estimate_median = |bins: &[NormBin]| estimate_norm(bins, count_banks(bins) / 2);
     let limit_median = |bins: &[NormBin], gain, steady_median, previous: Option<NormSummary>| {
         let max_median = rise_limit.map_or(f64::INFINITY, |limit| {
-            let is_guess = previous.is_none();
-            limit.compute_max_median(bins, participant_count, gain, steady_median, is_guess)
+            limit.compute_max_median(bins, gain, steady_median, previous.is_none())
         });
         (gain * estimate_median(bins)).min(max_median)
     };
     let gain = (rise_limit.and_then(|limit| limit.gain_rule))
         .map_or(1.0, |rule| rule.compute_gain(&norm_histogram));
     let steady_median = plan.get_l2_bound() / rise_limit.map_or(1.0, |limit| limit.l2_multiple);
-    let weights = NormSummary {
-        median: limit_median(&norm_histogram, gain, steady_median, base.weights),
+    let weights_bins = remove_idle(&norm_histogram, idle_count);
+    let weights = is_measured(&weights_bins).then(|| NormSummary {
+        median: limit_median(&weights_bins, gain, steady_median, base.weights),
         bound: plan.get_l2_bound() * base.weights.map_or(INITIAL_BOUND_FRACTION, |_| 1.0),
-    };
-    let statistics = plan.statistics.map(|segment| {
+    });
+    let statistics = plan.statistics.and_then(|segment| {
         let flag_counts = statistics_sums.iter().map(count_flags);
         let bins = select_statistics_scale(plan).build_bins(flag_counts, participant_count);
+        let bins = remove_idle(&bins, idle_count);
+        if !is_measured(&bins) {
+            return base.statistics;
+        }
         let bound = match plan.get_required_version() {
             1 => segment.get_l2_bound(),
             _ => segment.get_coordinate_bound(),
         };
-        NormSummary {
+        Some(NormSummary {
             median: limit_median(&bins, 1.0, bound / STATISTICS_MULTIPLE, base.statistics),
             bound,
-        }
+        })
     });
     let metrics = (report.metrics.iter().zip(metric_sums.as_chunks().0))
         .map(|(metric, [flag_sum, value_sum])| {
@@ -108,12 +120,12 @@ pub fn evaluate_aggregate(
     Ok(Evaluation {
         profile: UpdateProfile {
             statistic_count,
-            weights: Some(weights),
+            weights: weights.or(base.weights),
             statistics,
         },
         report: Some(RoundReport {
             l2_bound: plan.get_l2_bound(),
-            median_l2_norm: estimate_median(&norm_histogram),
+            median_l2_norm: estimate_median(&weights_bins),
             clipped_count: count_flags(&sum[0]),
             norm_histogram,
             metrics,

@@ -2,10 +2,12 @@
 
 use proofgate_model::{
     MAX_DIMENSION, MAX_METRIC_COUNT, Model, ModelUpdate, NormBin, NormSummary, Optimizer,
-    PlanInputs, TrainingSettings, UpdateProfile, encode_integer_update, encode_update,
+    PlanInputs, TrainingPlan, TrainingSettings, UpdateProfile, encode_integer_update,
+    encode_update,
 };
 use proptest::prelude::*;
 
+use crate::statistics::{self, create_model, read_channels};
 use crate::support::*;
 
 fn create_training(settings: &str) -> Training {
@@ -126,7 +128,7 @@ fn median_bank_is_not_clipped_from_the_second_round_on() {
 
 #[test]
 fn operator_limits_or_fixes_the_bound() {
-    let norms = [9.0, 0.0, 0.0, 0.0];
+    let norms = [9.0, 0.001, 0.001, 0.001];
     for (settings, expected) in [
         ("l2_bound = 2", [2.0; 4]),
         ("min_l2_bound = 3\nmax_l2_bound = 4", [4.0, 4.0, 3.2, 3.0]),
@@ -381,5 +383,48 @@ fn false_norms_do_not_compound_the_step_gain() {
         let bounds = Vec::from_iter((0..8).map(|_| training.run_round(&updates).l2_bound));
         // The honest norms are in the bin from 1 to 1.25.
         assert!((3.75..4.7).contains(&bounds[7]), "{settings:?}: {bounds:?}");
+    }
+}
+
+/// Returns the plan after 45 rounds of `bank_count` banks, of which `trainer_count` change the
+/// weights by 0.1 and a mean by 0.6 deviations. The others send the weights with an error of `idle_norm`.
+fn train_beside_idle_banks(
+    settings: &str,
+    [trainer_count, bank_count]: [u32; 2],
+    idle_norm: f32,
+) -> TrainingPlan {
+    let mut training = Training::new(settings, create_model(&[[0.0, 1.0]]));
+    (training.min_participants, training.has_weights) = (bank_count / 2, true);
+    for _ in 0..45 {
+        let [mean, variance] = read_channels(&training.model)[0];
+        let trained = ModelUpdate {
+            weights: vec![0.1],
+            ..statistics::create_update(&training.model, &[[mean + 0.6, variance]])
+        };
+        let mut updates = vec![trained; trainer_count as usize];
+        updates.resize(bank_count as usize, vec![idle_norm].into());
+        training.run_round(&updates);
+    }
+    training.resolve_plan()
+}
+
+#[test]
+fn idle_banks_change_no_bound_and_no_step_gain() {
+    let expected = train_beside_idle_banks("", [4, 4], 0.0);
+    assert_near(expected.get_l2_bound(), 0.15, 0.02);
+    for idle_norm in [0.0, 1e-6] {
+        assert_eq!(train_beside_idle_banks("", [4, 11], idle_norm), expected);
+    }
+    let earlier = train_beside_idle_banks("version = 3", [4, 11], 0.0);
+    assert_near(earlier.get_l2_bound(), 1e-4, 1e-9);
+}
+
+/// Too few banks could not raise a bound again.
+#[test]
+fn bounds_stay_while_too_few_banks_train() {
+    for trainer_count in [0, 3] {
+        let plan = train_beside_idle_banks("", [trainer_count, 11], 0.0);
+        assert_near(plan.get_l2_bound(), 8.0, 1e-9);
+        assert_near(plan.statistics.unwrap().get_coordinate_bound(), 3.0, 1e-9);
     }
 }

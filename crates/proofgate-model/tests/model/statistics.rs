@@ -354,7 +354,7 @@ fn forged_codes_cannot_collapse_a_variance() {
     ] {
         let mut training = Training::new(settings, create_model(&[[0.0, 1.0]; 4]));
         for _ in 0..7 {
-            training.run_round(&[vec![0.0].into()]);
+            training.run_round(&[vec![0.1].into()]);
         }
         let mut updates = vec![training.encode(&vec![0.0].into()); bank_count];
         // The first code of the growth follows the weight and the codes of the shift.
