@@ -52,7 +52,6 @@ mod upload;
 mod upload_flow;
 mod upload_lock;
 mod upload_record;
-mod upload_targets;
 
 pub use accepted::Accepted;
 pub use bank::Bank;

@@ -12,6 +12,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{
     BankSigned, CoordinatorId, Header, Principal, Role,
+    flow::{HeldBytes, NextStep, UploadTargets},
     timeouts::{DIAL_INTERVAL, compute_window_at_rate},
 };
 use proofgate_dataplane::body::{BLOCK_BYTES, BodyReader, call_upload};
@@ -27,7 +28,6 @@ use crate::{
     failover::compute_backoff,
     upload_flow::{BodyWindow, CallProgress, RateSampler, compute_idle_timeout},
     upload_record::UploadRecord,
-    upload_targets::{NextStep, UploadTargets},
 };
 
 const MIN_PACED_CHUNK_COUNT: usize = 20;
@@ -71,6 +71,8 @@ struct BankUpload<'a> {
 
 struct UploadState {
     targets: UploadTargets,
+    /// The address of each node of `targets`.
+    endpoints: HashMap<Principal, Endpoint>,
     call_count: u32,
     mismatch_count: u32,
     /// The nodes that have discarded their bytes after a mismatch, so that later calls to them may resume.
@@ -122,12 +124,17 @@ impl Session {
         duration: Duration,
         may_poll: watch::Sender<bool>,
     ) -> Result<u64, Status> {
-        let is_small_body = body.len() <= EAGER_BYTES;
+        let holders = record.lock().get_holders().to_vec();
+        let known = (holders.iter().map(|it| &it.0))
+            .chain(targets)
+            .chain(fallbacks);
+        // The first address of a node wins.
+        let endpoints = known.rev().map(|it| (it.principal, it.clone())).collect();
         let targets = UploadTargets::new(
-            record.lock().get_holders(),
-            targets,
-            fallbacks,
-            is_small_body,
+            &Vec::from_iter(holders.iter().map(|(node, bytes)| (node.principal, *bytes))),
+            &list_principals(targets),
+            &list_principals(fallbacks),
+            body.len() <= EAGER_BYTES,
         );
         let upload = BankUpload {
             session: self,
@@ -139,6 +146,7 @@ impl Session {
             record,
             state: Mutex::new(UploadState {
                 targets,
+                endpoints,
                 call_count: 0,
                 mismatch_count: 0,
                 restarted_nodes: HashSet::new(),
@@ -204,22 +212,24 @@ impl BankUpload<'_> {
             let (_, coordinator) = self.session.list_coordinators(None).swap_remove(0);
             calls.retain(|&node, _| self.is_running(node));
             let step = {
-                let targets = &mut self.state.lock().targets;
-                let step = targets.choose_next_step(coordinator.principal, Instant::now());
-                self.record.lock().set_holders(targets.list_holders());
+                let state = &mut *self.state.lock();
+                let step = (state.targets).choose_next_step(coordinator.principal, get_time());
+                let holders = state.targets.list_holders().into_iter();
+                let holders = holders.map(|(node, bytes)| (state.endpoints[&node].clone(), bytes));
+                self.record.lock().set_holders(holders.collect());
                 step
             };
             let delay = match step {
-                NextStep::Call(target) => {
-                    let node = target.principal;
+                NextStep::Call(node) => {
+                    let target = self.state.lock().endpoints[&node].clone();
                     tracing::debug!(bank, %node, stalled_count = calls.len(), "starting an upload call");
                     if !calls.is_empty() {
                         self.may_poll.send_replace(true);
                     }
-                    calls.insert(target.principal, self.call_until_answered(target).boxed());
+                    calls.insert(node, self.call_until_answered(target).boxed());
                     continue;
                 }
-                NextStep::WaitUntil(time) => time.saturating_duration_since(Instant::now()),
+                NextStep::WaitUntil(time) => time.saturating_duration_since(get_time()),
                 NextStep::WaitForStatus => Duration::MAX,
                 NextStep::Fail => return Err(last_error),
             };
@@ -237,7 +247,7 @@ impl BankUpload<'_> {
             let is_mismatch = last_error.code() == Code::InvalidArgument;
             let is_denial = last_error.code() == Code::PermissionDenied;
             // A node must not confirm its own error.
-            (state.targets).record_failure(node, !is_mismatch && !is_denial, Instant::now());
+            (state.targets).record_failure(node, !is_mismatch && !is_denial, get_time());
             state.mismatch_count += u32::from(is_mismatch);
             state.denial_count += u32::from(is_denial);
             if last_error.code() == Code::FailedPrecondition
@@ -270,7 +280,7 @@ impl BankUpload<'_> {
                 Err(status) if !is_connection_failure(&status) => return (node, Err(status)),
                 Err(_) => {}
             }
-            (self.state.lock().targets).record_disconnection(node, Instant::now());
+            (self.state.lock().targets).record_disconnection(node, get_time());
             self.changed.notify_one();
             if progress.borrow().has_status {
                 failure_count = 0;
@@ -298,7 +308,7 @@ impl BankUpload<'_> {
             Upload {
                 // A node confirms a mismatch only in bytes that all came from the bank.
                 is_restart: state.mismatch_count > 0 && !state.restarted_nodes.contains(&node),
-                unreachable_nodes: state.targets.list_unreachable(node, Instant::now()),
+                unreachable_nodes: state.targets.list_unreachable(node, get_time()),
                 // Several calls at once would fill a slow link, and so would bytes that the node has.
                 awaits_credit: self.body.len() > EAGER_BYTES
                     && (!is_first || state.targets.has_bytes(node)),
@@ -335,7 +345,8 @@ impl BankUpload<'_> {
             });
             let (latest, now) = (*progress.borrow(), Instant::now());
             let window = self.get_body_window(end_offset);
-            let (targets, mut record) = (&mut self.state.lock().targets, self.record.lock());
+            let (state, mut record) = (&mut *self.state.lock(), self.record.lock());
+            let targets = &mut state.targets;
             let is_too_slow = window.is_some_and(|window| {
                 sampler.record_status(&latest, byte_count, (window, record.slow_path_count), now)
             });
@@ -346,7 +357,14 @@ impl BankUpload<'_> {
             if let Some(rate) = record.get_rate() {
                 targets.set_rate(rate);
             }
-            targets.record_status(node, *credit, partners, now);
+            let held_bytes = credit.map(|it| HeldBytes {
+                received: it.received_bytes,
+                written: it.written_bytes,
+            });
+            targets.record_status(node, held_bytes, &list_principals(partners), now.into());
+            for partner in partners.iter().filter(|it| targets.contains(it.principal)) {
+                (state.endpoints.entry(partner.principal)).or_insert_with(|| partner.clone());
+            }
             self.changed.notify_one();
         };
         let mut guard = CallGuard {
@@ -402,6 +420,14 @@ impl BankUpload<'_> {
             }
         }
     }
+}
+
+fn get_time() -> std::time::Instant {
+    Instant::now().into_std()
+}
+
+fn list_principals(endpoints: &[Endpoint]) -> Vec<Principal> {
+    endpoints.iter().map(|it| it.principal).collect()
 }
 
 impl Drop for CallGuard<'_> {

@@ -11,10 +11,11 @@ use proofgate_transport::Endpoint;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::upload_targets::Holder;
-
 const FILE_NAME: &str = "upload.json";
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A node, and the number of bytes of the body that it is known to have.
+pub(crate) type Holder = (Endpoint, u64);
 
 /// The file is advice, so a missing or corrupt one counts as empty.
 #[derive(Serialize, Deserialize)]

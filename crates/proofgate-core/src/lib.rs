@@ -13,6 +13,7 @@ pub mod duration;
 pub mod encoding;
 pub mod eviction;
 pub mod finalization;
+pub mod flow;
 pub mod history;
 mod ids;
 pub mod pacing;

@@ -1,7 +1,8 @@
 //! The RPC that moves a body, from its bank to a node or from one node to another.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
+pub use proofgate_core::flow::STATUS_INTERVAL;
 use proofgate_core::{
     BankSigned, Header, Principal, Signed, decision::Verdicts, state::BodyReports,
 };
@@ -10,8 +11,6 @@ use proofgate_transport::Endpoint;
 /// The bytes that a sender sends with its request, before it has any [`Credit`]. A body of at most this
 /// length needs no round trip.
 pub const EAGER_BYTES: usize = 120 * 1_024;
-/// The interval at which a node that can make progress sends an [`UploadStatus`].
-pub const STATUS_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Starts or resumes the upload of a body to an ingest role. The chunks that follow are the first
 /// [`EAGER_BYTES`] of the body, and then the bytes that the node's [`Credit`] asks for.

@@ -7,8 +7,7 @@ use std::ops::Range;
 
 use crate::pages::PAGE_BYTES;
 
-/// The unit in which a body is written, forwarded, checked and resumed.
-pub const BLOCK_BYTES: usize = 256 * 1_024;
+pub use proofgate_core::flow::BLOCK_BYTES;
 /// The prefix is one length byte, then the versioned header, then zeros.
 pub(super) const PREFIX_BYTES: usize = 256;
 

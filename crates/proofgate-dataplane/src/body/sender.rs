@@ -1,16 +1,11 @@
 //! Sends a body to a number of nodes, and replaces those that fail. A holder uses it for its copies.
-//!
-//! A node sends a status every [`STATUS_INTERVAL`](proofgate_proto::upload::STATUS_INTERVAL), however slowly
-//! the bytes reach it. Its silence starts a hedge, and so does a lag that the plan finds to be its own. A hedge
-//! sends no more than the eager bytes until its node answers, and that answer cancels the silent call:
-//! two calls never share the sender's link for one copy.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
-use proofgate_core::{Principal, timeouts::STALL_TIMEOUT};
+use proofgate_core::{Principal, flow::CopyCalls};
 use proofgate_proto::upload::{Credit, EAGER_BYTES, Upload, UploadStatus};
 use proofgate_transport::{Client, Endpoint, Status, run_hedged};
 use tokio::{
@@ -18,8 +13,6 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-/// Once no other node is left to try, stalled calls get this much longer.
-const LAST_RESORT_TIMEOUT: Duration = Duration::from_secs(1);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A body that may still be arriving.
@@ -62,8 +55,8 @@ pub async fn send_body<P: UploadPlan>(
     copy_count: usize,
 ) -> Result<Vec<P::Output>, Status> {
     let calls = &Mutex::new(Calls {
-        copy_count,
-        calls: Vec::new(),
+        state: CopyCalls::new(copy_count),
+        cancellations: Vec::new(),
     });
     let attempts = std::iter::from_fn(|| {
         let (index, target, cancellation) = calls.lock().start_if_needed(plan)?;
@@ -73,74 +66,41 @@ pub async fn send_body<P: UploadPlan>(
     run_hedged(attempts, copy_count, triggers).await
 }
 
-/// Every call so far, in order.
 struct Calls {
-    copy_count: usize,
-    calls: Vec<Call>,
-}
-
-struct Call {
-    target: Principal,
-    /// Dropping it cancels the call. It is `None` once the call has failed or been cancelled.
-    cancellation: Option<oneshot::Sender<()>>,
-    /// When the call is stalled, unless a status arrives. It is `None` once the body is stored.
-    stalls_at: Option<Instant>,
-    stall_timeout: Duration,
-    has_status: bool,
-}
-
-impl Call {
-    fn is_healthy(&self, now: Instant) -> bool {
-        self.cancellation.is_some() && self.stalls_at.is_none_or(|time| now < time)
-    }
+    state: CopyCalls,
+    /// Dropping one cancels the call with its index.
+    cancellations: Vec<Option<oneshot::Sender<()>>>,
 }
 
 impl Calls {
-    /// Adds a call if too few are healthy. If no node is left for it, calls that stay stalled are cancelled.
     fn start_if_needed(
         &mut self,
         plan: &impl UploadPlan,
     ) -> Option<(usize, Endpoint, oneshot::Receiver<()>)> {
-        let now = Instant::now();
-        let healthy = self.calls.iter().filter(|call| call.is_healthy(now));
-        let holders: Vec<_> = healthy.map(|call| call.target).collect();
-        if holders.len() >= self.copy_count {
-            return None;
-        }
-        let tried: Vec<_> = self.calls.iter().map(|call| call.target).collect();
-        let Some(target) = plan.choose_target(&holders, &tried) else {
-            for call in &mut self.calls {
-                if (call.stalls_at).is_some_and(|time| now > time + LAST_RESORT_TIMEOUT) {
-                    call.cancellation = None;
-                }
-            }
-            return None;
+        let mut endpoint = None;
+        let choose_target = |holders: &[_], tried: &[_]| {
+            let target = endpoint
+                .insert(plan.choose_target(holders, tried)?)
+                .principal;
+            Some((target, plan.get_first_status_timeout(target)))
         };
-        let running = self.calls.iter().filter(|call| call.cancellation.is_some());
-        let stalled_count = (running.count() - holders.len()).min(3);
-        let timeout = plan.get_first_status_timeout(target.principal) * (1 << stalled_count);
+        let index = (self.state).start_if_needed(choose_target, Instant::now().into());
+        self.cancel_closed_calls();
+        let (index, endpoint) = index.zip(endpoint)?;
         let (cancellation, cancelled) = oneshot::channel();
-        self.calls.push(Call {
-            target: target.principal,
-            cancellation: Some(cancellation),
-            stalls_at: Some(now + timeout),
-            stall_timeout: STALL_TIMEOUT.max(timeout),
-            has_status: false,
-        });
-        Some((self.calls.len() - 1, target, cancelled))
+        self.cancellations.push(Some(cancellation));
+        Some((index, endpoint, cancelled))
     }
 
-    /// Notes a status of call `index`. Once enough nodes answer, the other calls are cancelled.
     fn record_status(&mut self, index: usize, status: &UploadStatus, is_lagging: bool) {
-        let now = Instant::now();
         let is_stored = !matches!(status, UploadStatus::InProgress { .. });
-        let call = &mut self.calls[index];
-        call.stalls_at = (!is_stored).then(|| now + call.stall_timeout * u32::from(!is_lagging));
-        call.has_status = true;
-        let is_answering = |call: &Call| call.has_status && call.is_healthy(now);
-        if self.calls.iter().filter(|call| is_answering(call)).count() >= self.copy_count {
-            let others = self.calls.iter_mut().filter(|call| !is_answering(call));
-            others.for_each(|call| call.cancellation = None);
+        (self.state).record_status(index, is_stored, is_lagging, Instant::now().into());
+        self.cancel_closed_calls();
+    }
+
+    fn cancel_closed_calls(&mut self) {
+        for (index, cancellation) in self.cancellations.iter_mut().enumerate() {
+            cancellation.take_if(|_| !self.state.is_open(index));
         }
     }
 }
@@ -171,7 +131,7 @@ async fn run_call<P: UploadPlan>(
         },
         Err(status) => status,
     };
-    calls.lock().calls[index].cancellation = None;
+    calls.lock().state.record_failure(index);
     plan.observe_call(&target, started_at, Err(&status));
     Err(status)
 }

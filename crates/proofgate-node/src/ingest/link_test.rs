@@ -49,7 +49,7 @@ impl Ingest {
             let tests = successors
                 .filter(|&node| view.registry.count_sites([own, node]) == 2)
                 .take(TESTED_PARTNER_COUNT)
-                .filter(|&node| !self.partners.has_delay(node))
+                .filter(|&node| self.partners.state.lock().get_delay(node).is_none())
                 .filter_map(|node| view.find_endpoint(node))
                 .map(|partner| self.test_link(partner, length));
             if join_all(tests).await.iter().any(Result::is_err) {
@@ -76,7 +76,8 @@ impl Ingest {
         ));
         loop {
             let result = timeout(HEARTBEAT_INTERVAL / 2, &mut transfer).await;
-            (self.partners).record_delay(partner.principal, expected_end.elapsed(), true);
+            let (delay, now) = (expected_end.elapsed(), Instant::now().into());
+            (self.partners.state.lock()).record_delay(partner.principal, delay, true, now);
             if let Ok(result) = result {
                 client.disconnect();
                 return result.map(drop);

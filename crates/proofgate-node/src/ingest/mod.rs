@@ -25,11 +25,11 @@ use std::{
 };
 
 use anyhow::Context;
-use proofgate_core::Role;
+use proofgate_core::{Role, flow::PARTNER_DELAY_WINDOW};
 use proofgate_dataplane::body::{BodyStore, RoundBodies};
 use proofgate_proto::MIB;
 use proofgate_transport::{Router, Status};
-use tokio::sync::Semaphore;
+use tokio::{sync::Semaphore, time::Instant};
 
 pub(crate) use self::{
     admission::{check_admission, needs_upload},
@@ -38,7 +38,7 @@ pub(crate) use self::{
 use self::{
     bank_polls::BankPolls, batches::Batches, disk_space::DiskSpace, header_entry::WaitingHeaders,
     heartbeat_limit::limit_entries, proof_queue::ProofQueue, read_monitor::LongestRead,
-    replication::Partners, reports::SignedReports, transfers::Transfers,
+    replication::PartnerLinks, reports::SignedReports, transfers::Transfers,
     unreachable::UnreachableNodes,
 };
 use crate::{
@@ -113,7 +113,7 @@ pub(crate) struct Ingest {
     transfers: Transfers,
     pub bank_polls: BankPolls,
     unreachable_nodes: UnreachableNodes,
-    partners: Partners,
+    partners: PartnerLinks,
     disk_stall: RecentEvent,
     disk_space: Arc<DiskSpace>,
     readers: Arc<Semaphore>,
@@ -143,7 +143,7 @@ impl Ingest {
             transfers: Transfers::default(),
             bank_polls: BankPolls::default(),
             unreachable_nodes: UnreachableNodes::default(),
-            partners: Partners::new(node),
+            partners: PartnerLinks::new(node),
             disk_stall: RecentEvent::default(),
             disk_space,
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
@@ -183,10 +183,14 @@ impl Ingest {
                 limit_entries(polls, |poll| poll.submission.bank)
             }),
             is_backlogged: has_backlog || self.store.is_memory_exhausted(),
-            copy_delays: self.partners.list_delays(),
+            copy_delays: self
+                .partners
+                .state
+                .lock()
+                .list_delays(Instant::now().into()),
             write_rate: self.store.get_write_rate(),
             is_disk_slow: self.store.is_disk_stalled()
-                || self.disk_stall.is_within(replication::DELAY_WINDOW)
+                || self.disk_stall.is_within(PARTNER_DELAY_WINDOW)
                 || (self.replica.get()).is_some_and(|replica| replica.is_disk_slow()),
             is_disk_failing: self.store.is_disk_failing() || self.disk_space.is_full(),
         }

@@ -13,91 +13,44 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Principal, Signed,
     decision::Verdicts,
-    placement::{SLOW_FACTOR, find_median},
+    flow::{CopyContext, Partners},
     state::BodyReport,
-    timeouts::SLOW_COPY_DELAY,
 };
 use proofgate_dataplane::body::{
     BLOCK_BYTES, BodyReader, Record, RecordReader, RoundBodies, SLOW_SENDER_MESSAGE, Transfer,
     UploadPlan, send_body,
 };
-use proofgate_proto::upload::{STATUS_INTERVAL, Upload, UploadStatus};
+use proofgate_proto::upload::{Upload, UploadStatus};
 use proofgate_transport::{Client, Code, Endpoint, Status};
 use tokio::time::Instant;
 
 use super::{Ingest, reports::SignedReports};
-use crate::{node::Node, view::View};
+use crate::{leader_connection::ReceivedView, node::Node};
 
 /// One TCP connection moves its send buffer, 4 MB by default, per round trip, and one core decrypts it.
 const CONNECTIONS_PER_PARTNER: usize = 4;
-/// A partner gets this long for its first status, or three times its recent delay if that is longer.
-const MIN_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(750);
-/// A healthy copy is behind by this many round trips, which the handshake or TCP's slow start takes.
-const COPY_ROUND_TRIP_COUNT: u32 = 5;
-/// The delay is averaged over this time, so that a burst of catching up does not make a node slow.
-const DELAY_TIME_CONSTANT: Duration = Duration::from_secs(1);
-/// A node that gets no copies because it is slow is tried again after this long.
-pub(super) const DELAY_WINDOW: Duration = Duration::from_secs(30);
-/// A partner that failed is tried last for this long, by which time the leader knows whether it is down.
-const FAILURE_WINDOW: Duration = Duration::from_secs(2);
 
 /// The connections to other holders, and what this node has seen of them.
-pub(super) struct Partners {
+pub(super) struct PartnerLinks {
     /// Large bodies have their own connections, so that no other call waits behind them.
     bulk_clients: Vec<Client>,
-    /// The moving average of the time by which each partner is behind, and when it was last measured.
-    delays: Mutex<HashMap<Principal, (Duration, Instant)>>,
-    failed_at: Mutex<HashMap<Principal, Instant>>,
+    pub state: Mutex<Partners>,
     /// Each copy in progress holds a clone of its partner's token.
     tokens: Mutex<HashMap<Principal, Arc<()>>>,
 }
 
-impl Partners {
+impl PartnerLinks {
     pub fn new(node: &Node) -> Self {
         let create_client = |_| Client::new(&node.identity, node.config.proxy.as_ref());
         Self {
             bulk_clients: (0..CONNECTIONS_PER_PARTNER).map(create_client).collect(),
-            delays: Mutex::default(),
-            failed_at: Mutex::default(),
+            state: Mutex::default(),
             tokens: Mutex::default(),
         }
     }
 
-    /// Lists the recent delay of each partner, in milliseconds.
-    pub fn list_delays(&self) -> Vec<(Principal, u32)> {
-        let mut delays = self.delays.lock();
-        delays.retain(|_, (_, measured_at)| measured_at.elapsed() < DELAY_WINDOW);
-        (delays
-            .iter()
-            .map(|(&node, (delay, _))| (node, delay.as_millis() as u32)))
-        .collect()
-    }
-
-    pub fn has_delay(&self, node: Principal) -> bool {
-        self.delays.lock().contains_key(&node)
-    }
-
-    fn get_delay(&self, node: Principal) -> Duration {
-        (self.delays.lock().get(&node)).map_or(Duration::ZERO, |&(delay, _)| delay)
-    }
-
-    /// A final sample replaces the mean: that of a test transfer, or the one with which a copy is given up.
-    pub fn record_delay(&self, node: Principal, delay: Duration, is_final: bool) {
-        let (mut delays, now) = (self.delays.lock(), Instant::now());
-        let (mean, measured_at) = delays.entry(node).or_insert((Duration::ZERO, now));
-        let interval = (now - std::mem::replace(measured_at, now)).min(STATUS_INTERVAL);
-        let weight = interval
-            .div_duration_f64(DELAY_TIME_CONSTANT)
-            .max(is_final.into());
-        *mean = mean.mul_f64(1.0 - weight) + delay.mul_f64(weight);
-    }
-
     fn count_copies(&self, node: Principal) -> usize {
         (self.tokens.lock().get(&node)).map_or(0, |token| Arc::strong_count(token) - 1)
-    }
-
-    fn has_failed(&self, node: Principal) -> bool {
-        (self.failed_at.lock().get(&node)).is_some_and(|time| time.elapsed() < FAILURE_WINDOW)
     }
 }
 
@@ -186,42 +139,20 @@ impl UploadPlan for CopyPlan {
     }
 
     fn choose_target(&self, holders: &[Principal], tried: &[Principal]) -> Option<Endpoint> {
-        if self.is_deferred.load(Relaxed) {
+        if self.is_deferred.load(Relaxed) || self.is_obsolete.load(Relaxed) {
             return None;
         }
         let (received, partners) = (
             self.ingest.leader_connection.get_state(),
             &self.ingest.partners,
         );
-        let (view, own) = (&received.view, self.ingest.node.principal);
-        let failed = tried.iter().filter(|node| !holders.contains(node));
-        (partners.failed_at.lock()).extend(failed.map(|&node| (node, Instant::now())));
-        let get_site = |node: &Principal| view.registry.get_site(*node);
-        let used_sites: Vec<_> = holders.iter().chain([&own]).filter_map(get_site).collect();
-        let shares_site = |node| get_site(&node).is_some_and(|site| used_sites.contains(&site));
-        let shares_verifier = |node| {
-            let are_independent = |site| {
-                (used_sites.iter()).all(|&used| received.verifier_sites.are_independent(used, site))
-            };
-            !get_site(&node).is_some_and(are_independent)
-        };
-        // The log counts a body only with copies at two sites. Nodes outside the ring are the last resort.
-        let needs_other_site = holders.len() + 2 >= view.get_copy_count()
-            && used_sites.iter().all(|&site| site == used_sites[0]);
-        let ring = view.to_placement().list_successors(own);
-        let others = view.list_available_ingest().map(|it| it.endpoint.principal);
-        let target = (ring.iter().copied().chain(others))
-            .filter(|&node| node != own && !(needs_other_site && shares_site(node)))
-            .filter(|node| !tried.contains(node) && !self.is_obsolete.load(Relaxed))
-            .min_by_key(|&node| {
-                (
-                    !ring.contains(&node),
-                    shares_site(node),
-                    partners.has_failed(node),
-                    shares_verifier(node),
-                    partners.count_copies(node),
-                )
-            })?;
+        let (view, context) = (&received.view, self.create_context(&received));
+        let target = partners.state.lock().choose_partner(
+            &context,
+            (holders, tried),
+            |node| partners.count_copies(node),
+            Instant::now().into(),
+        )?;
         let token = partners.tokens.lock().entry(target).or_default().clone();
         self.tokens.lock().push(token);
         let partners = holders.iter().chain([&target]);
@@ -248,8 +179,8 @@ impl UploadPlan for CopyPlan {
 
     fn get_first_status_timeout(&self, target: Principal) -> Duration {
         let view = &self.ingest.leader_connection.get_state().view;
-        MIN_FIRST_STATUS_TIMEOUT.max(3 * self.ingest.partners.get_delay(target))
-            + view.get_timeouts().round_trip * COPY_ROUND_TRIP_COUNT
+        let partners = self.ingest.partners.state.lock();
+        partners.get_first_status_timeout(target, view.get_timeouts().round_trip)
     }
 
     fn observe_call(
@@ -279,35 +210,30 @@ impl UploadPlan for CopyPlan {
                 return false;
             }
         };
-        let (target, partners) = (target.principal, &self.ingest.partners);
-        let credited_at = *(self.credited_at.lock().entry(target)).or_insert_with(Instant::now);
-        let view = &self.ingest.leader_connection.get_state().view;
-        let delay = (self
-            .record
-            .get_age(written_bytes)
-            .min(credited_at.elapsed()))
-        .saturating_sub(view.get_timeouts().round_trip * COPY_ROUND_TRIP_COUNT);
-        let is_lagging = delay > SLOW_COPY_DELAY && self.is_outlier(view, target, delay);
-        partners.record_delay(target, delay, is_lagging);
-        is_lagging
+        let (target, now) = (target.principal, Instant::now());
+        let credited_at = *self.credited_at.lock().entry(target).or_insert(now);
+        let age = self.record.get_age(written_bytes).min(now - credited_at);
+        let received = self.ingest.leader_connection.get_state();
+        let is_first_copy = self.credited_at.lock().len() < received.view.get_copy_count();
+        self.ingest.partners.state.lock().record_lag(
+            target,
+            (age, received.view.get_timeouts().round_trip),
+            || is_first_copy.then(|| self.create_context(&received)),
+            now.into(),
+        )
     }
 }
 
 impl CopyPlan {
-    /// Returns whether `delay` of `target` is far above that of most partners at other sites. Under
-    /// saturation every copy lags, and each replacement adds load, so a copy is replaced once at most.
-    fn is_outlier(&self, view: &View, target: Principal, delay: Duration) -> bool {
-        let (own, partners) = (self.ingest.node.principal, &self.ingest.partners);
-        let is_alternative = |&node: &Principal| {
-            view.registry.count_sites([own, target, node]) == 3 && !partners.has_failed(node)
-        };
-        let mut delays_ms: Vec<_> = (partners.list_delays().into_iter())
-            .filter_map(|(node, delay_ms)| is_alternative(&node).then_some(delay_ms))
-            .collect();
-        let placement = view.to_placement();
-        self.credited_at.lock().len() < view.get_copy_count()
-            && !placement.is_busy(target)
-            && (placement.list_nodes()).any(|node| is_alternative(&node))
-            && Duration::from_millis(find_median(&mut delays_ms).into()) * SLOW_FACTOR < delay
+    fn create_context<'a>(&self, received: &'a ReceivedView) -> CopyContext<'a> {
+        let view = &received.view;
+        CopyContext {
+            own: self.ingest.node.principal,
+            registry: &view.registry,
+            placement: view.to_placement(),
+            available: Vec::from_iter(view.list_available_ingest().map(|it| it.endpoint.principal)),
+            verifier_sites: &received.verifier_sites,
+            copy_count: view.get_copy_count(),
+        }
     }
 }

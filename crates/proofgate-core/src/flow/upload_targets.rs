@@ -5,16 +5,13 @@
 //! that is known to have a lead over it is called too, whatever ended its previous call. So no outage, error or
 //! restart makes a bank start again at a node that merely answered first.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use proofgate_core::{
+use super::BLOCK_BYTES;
+use crate::{
     Principal, Role,
     timeouts::{SMALL_BODY_STATUS_TIMEOUT, STALL_TIMEOUT, UPLOAD_HEDGE_INTERVAL},
 };
-use proofgate_dataplane::body::BLOCK_BYTES;
-use proofgate_proto::upload::Credit;
-use proofgate_transport::Endpoint;
-use tokio::time::Instant;
 
 /// The fallback follows this many other nodes, so that a bank reaches it before it counts as silent.
 const FALLBACK_INDEX: usize = 2;
@@ -28,11 +25,17 @@ const MIN_LEAD_DURATION: Duration = Duration::from_secs(1);
 /// Bytes arrive in TLS records of this length, so a smaller lead is chance.
 const MIN_LEAD_BYTES: u64 = 16 * 1_024;
 
-/// A node, and the number of bytes of the body that it is known to have.
-pub(crate) type Holder = (Endpoint, u64);
+/// The part of a body that a node has.
+#[derive(Clone, Copy, Debug)]
+pub struct HeldBytes {
+    /// The bytes that have arrived.
+    pub received: u64,
+    /// The bytes that it has written, and has forwarded to its partners.
+    pub written: u64,
+}
 
 /// The nodes that one upload may call, best first.
-pub(crate) struct UploadTargets {
+pub struct UploadTargets {
     targets: Vec<Target>,
     is_small_body: bool,
     /// One node has a lead over another if it has more than this many bytes more.
@@ -40,7 +43,7 @@ pub(crate) struct UploadTargets {
 }
 
 struct Target {
-    endpoint: Endpoint,
+    node: Principal,
     held_bytes: u64,
     /// Whether the placement sends the bank elsewhere, so that the node is called only if another is unreachable.
     is_fallback: bool,
@@ -68,19 +71,23 @@ enum CallState {
 
 /// What the upload does next.
 #[derive(Debug, PartialEq)]
-pub(crate) enum NextStep {
-    Call(Endpoint),
+pub enum NextStep {
+    /// Calls this node.
+    Call(Principal),
+    /// Waits for a status, or until this time.
     WaitUntil(Instant),
     /// Every call is stalled and keeps reconnecting, and no other node is left.
     WaitForStatus,
+    /// The nodes have answered with errors.
     Fail,
 }
 
 impl UploadTargets {
+    /// `holders` have these numbers of bytes from an earlier upload. `fallbacks` are called only if another node is unreachable.
     pub fn new(
-        holders: &[Holder],
-        assigned: &[Endpoint],
-        fallbacks: &[Endpoint],
+        holders: &[(Principal, u64)],
+        assigned: &[Principal],
+        fallbacks: &[Principal],
         is_small_body: bool,
     ) -> Self {
         let mut targets = Vec::<Target>::new();
@@ -91,12 +98,9 @@ impl UploadTargets {
         let holders = holders.map(|(node, bytes)| (node, *bytes, false));
         let assigned = assigned.iter().map(|node| (node, 0, false));
         let fallbacks = fallbacks.iter().map(|node| (node, 0, true));
-        for (endpoint, held_bytes, is_fallback) in holders.chain(assigned).chain(fallbacks) {
-            if targets
-                .iter()
-                .all(|it| it.endpoint.principal != endpoint.principal)
-            {
-                targets.push(Target::new(endpoint, held_bytes, is_fallback));
+        for (&node, held_bytes, is_fallback) in holders.chain(assigned).chain(fallbacks) {
+            if targets.iter().all(|it| it.node != node) {
+                targets.push(Target::new(node, held_bytes, is_fallback));
             }
         }
         Self {
@@ -125,7 +129,7 @@ impl UploadTargets {
         }
     }
 
-    /// `coordinator` is the one that answered the bank last.
+    /// Returns what the upload does next. `coordinator` is the one that answered the bank last.
     pub fn choose_next_step(&mut self, coordinator: Principal, now: Instant) -> NextStep {
         let stall_times: Vec<_> =
             (self.targets.iter().filter_map(Target::get_stall_time)).collect();
@@ -141,8 +145,7 @@ impl UploadTargets {
             target.state == CallState::Idle && (latest.is_some() || !target.is_fallback)
         });
         let is_due = |index: usize| {
-            stall_times.len() >= FALLBACK_INDEX
-                && self.targets[index].endpoint.principal == coordinator
+            stall_times.len() >= FALLBACK_INDEX && self.targets[index].node == coordinator
         };
         let Some(index) =
             idle.min_by_key(|&index| (self.targets[index].is_too_slow, !is_due(index)))
@@ -158,7 +161,7 @@ impl UploadTargets {
                 _ => NextStep::Fail,
             };
         };
-        let timeout = match self.get_stall_timeout(self.targets[index].endpoint.principal) {
+        let timeout = match self.get_stall_timeout(self.targets[index].node) {
             STALL_TIMEOUT if latest.is_some() => UPLOAD_HEDGE_INTERVAL,
             timeout => timeout,
         };
@@ -190,7 +193,7 @@ impl UploadTargets {
             stalls_at,
             has_status: false,
         };
-        NextStep::Call(target.endpoint.clone())
+        NextStep::Call(target.node)
     }
 
     /// Records that the path to `node` is too slow, so that its statuses no longer keep its call from stalling.
@@ -204,8 +207,8 @@ impl UploadTargets {
     pub fn record_status(
         &mut self,
         node: Principal,
-        credit: Option<Credit>,
-        partners: &[Endpoint],
+        credit: Option<HeldBytes>,
+        partners: &[Principal],
         now: Instant,
     ) {
         let stalls_at = now + self.get_stall_timeout(node);
@@ -213,12 +216,12 @@ impl UploadTargets {
             return;
         };
         let target = &mut self.targets[index];
-        let held_bytes = credit.map_or(target.held_bytes, |it| it.received_bytes);
+        let held_bytes = credit.map_or(target.held_bytes, |it| it.received);
         target.held_bytes = held_bytes;
         if target.is_too_slow {
             return;
         }
-        let is_current = |it: &&Target| it.is_answering(now) && it.endpoint.principal != node;
+        let is_current = |it: &&Target| it.is_answering(now) && it.node != node;
         if let Some(current) = self.targets.iter().find(is_current) {
             if !self.has_lead(&self.targets[index], current.held_bytes) {
                 self.targets[index].state = CallState::Idle;
@@ -244,7 +247,7 @@ impl UploadTargets {
             stalls_at,
             has_status: true,
         };
-        let written_bytes = credit.map_or(0, |it| it.written_bytes);
+        let written_bytes = credit.map_or(0, |it| it.written);
         if written_bytes > 0 {
             self.record_partners(partners, written_bytes);
         }
@@ -279,6 +282,12 @@ impl UploadTargets {
         }
     }
 
+    /// Returns whether `node` is one of the targets.
+    pub fn contains(&self, node: Principal) -> bool {
+        self.targets.iter().any(|it| it.node == node)
+    }
+
+    /// Returns whether the call to `node` should keep running.
     pub fn is_running(&self, node: Principal) -> bool {
         self.find_running(node).is_some()
     }
@@ -297,29 +306,23 @@ impl UploadTargets {
 
     /// Lists the nodes that the bank prefers to `callee` and whose calls have stalled.
     pub fn list_unreachable(&self, callee: Principal, now: Instant) -> Vec<Principal> {
-        let preferred = (self.targets.iter()).take_while(|it| it.endpoint.principal != callee);
+        let preferred = (self.targets.iter()).take_while(|it| it.node != callee);
         let stalled = preferred.filter(|it| it.get_stall_time().is_some_and(|time| time <= now));
         let unreachable = stalled.filter(|it| !it.is_too_slow);
-        unreachable.map(|it| it.endpoint.principal).collect()
+        unreachable.map(|it| it.node).collect()
     }
 
     /// Lists the nodes at which a later upload can resume, or that this one is calling, best first.
-    pub fn list_holders(&self) -> Vec<Holder> {
+    pub fn list_holders(&self) -> Vec<(Principal, u64)> {
         let is_called = |it: &Target| it.get_stall_time().is_some() && !it.is_fallback;
         let holders = (self.targets.iter()).filter(|it| it.held_bytes > 0 || is_called(it));
-        holders
-            .map(|it| (it.endpoint.clone(), it.held_bytes))
-            .collect()
+        holders.map(|it| (it.node, it.held_bytes)).collect()
     }
 
-    fn record_partners(&mut self, partners: &[Endpoint], written_bytes: u64) {
-        for partner in partners {
+    fn record_partners(&mut self, partners: &[Principal], written_bytes: u64) {
+        for &partner in partners {
             let has_room = self.targets.len() < MAX_TARGET_COUNT;
-            match self
-                .targets
-                .iter_mut()
-                .find(|it| it.endpoint.principal == partner.principal)
-            {
+            match self.targets.iter_mut().find(|it| it.node == partner) {
                 // A call that is still running has stalled, and must not seem to keep up.
                 Some(target) if target.get_stall_time().is_some() => {}
                 Some(target) => {
@@ -346,14 +349,14 @@ impl UploadTargets {
 
     fn find_running(&self, node: Principal) -> Option<usize> {
         let mut targets = self.targets.iter();
-        targets.position(|it| it.endpoint.principal == node && it.get_stall_time().is_some())
+        targets.position(|it| it.node == node && it.get_stall_time().is_some())
     }
 }
 
 impl Target {
-    fn new(endpoint: &Endpoint, held_bytes: u64, is_fallback: bool) -> Self {
+    fn new(node: Principal, held_bytes: u64, is_fallback: bool) -> Self {
         Self {
-            endpoint: endpoint.clone(),
+            node,
             held_bytes,
             is_fallback,
             is_too_slow: false,
@@ -380,17 +383,10 @@ mod tests {
 
     const MILLISECOND: Duration = Duration::from_millis(1);
 
-    fn create_endpoint(role: Role, id: u32) -> Endpoint {
-        Endpoint {
-            principal: Principal::new(role, id),
-            address: String::new(),
-        }
-    }
-
     /// Returns four ingest nodes and two coordinators, and the targets of a large body among them.
-    fn create_targets() -> (Vec<Endpoint>, UploadTargets) {
-        let ingest = (0..4).map(|id| create_endpoint(Role::Ingest, id));
-        let coordinators = (0..2).map(|id| create_endpoint(Role::Coordinator, id));
+    fn create_targets() -> (Vec<Principal>, UploadTargets) {
+        let ingest = (0..4).map(|id| Principal::new(Role::Ingest, id));
+        let coordinators = (0..2).map(|id| Principal::new(Role::Coordinator, id));
         let nodes: Vec<_> = ingest.chain(coordinators).collect();
         let targets = UploadTargets::new(&[], &nodes[..4], &nodes[4..], false);
         (nodes, targets)
@@ -398,13 +394,13 @@ mod tests {
 
     /// Lists the index and the millisecond of each call while no node answers. The last node answered last.
     fn list_calls(
-        nodes: &[Endpoint],
+        nodes: &[Principal],
         targets: &mut UploadTargets,
         start: Instant,
     ) -> Vec<(usize, u128)> {
         let (mut calls, mut now) = (Vec::new(), start);
         loop {
-            match targets.choose_next_step(nodes[5].principal, now) {
+            match targets.choose_next_step(nodes[5], now) {
                 NextStep::Call(node) => {
                     let index = nodes.iter().position(|it| *it == node).unwrap();
                     calls.push((index, (now - start).as_millis()));
@@ -415,11 +411,10 @@ mod tests {
         }
     }
 
-    fn create_credit(byte_count: u64) -> Option<Credit> {
-        Some(Credit {
-            written_bytes: byte_count,
-            received_bytes: byte_count,
-            ..Credit::default()
+    fn create_credit(byte_count: u64) -> Option<HeldBytes> {
+        Some(HeldBytes {
+            written: byte_count,
+            received: byte_count,
         })
     }
 
@@ -428,20 +423,20 @@ mod tests {
         let ((nodes, mut targets), start) = (create_targets(), Instant::now());
         let calls = list_calls(&nodes, &mut targets, start);
         assert_eq!(calls[..4], [(0, 0), (1, 1_000), (5, 1_750), (2, 2_500)]);
-        let unreachable = targets.list_unreachable(nodes[5].principal, start + 1_750 * MILLISECOND);
-        assert_eq!(unreachable, [nodes[0].principal, nodes[1].principal]);
+        let unreachable = targets.list_unreachable(nodes[5], start + 1_750 * MILLISECOND);
+        assert_eq!(unreachable, [nodes[0], nodes[1]]);
     }
 
     #[test]
     fn node_with_most_of_the_body_wins_although_another_answers_first() {
         let ((nodes, mut targets), start) = (create_targets(), Instant::now());
-        let [holder, other] = [0, 5].map(|index| nodes[index].principal);
+        let [holder, other] = [0, 5].map(|index| nodes[index]);
         targets.choose_next_step(other, start);
         targets.record_status(holder, create_credit(900_000), &nodes[3..4], start);
         assert_eq!(list_calls(&nodes, &mut targets, start)[0], (3, 1_000));
         let end = start + 15_000 * MILLISECOND;
         targets.record_status(other, create_credit(100), &[], end);
-        assert!(targets.is_running(holder) && !targets.is_running(nodes[1].principal));
+        assert!(targets.is_running(holder) && !targets.is_running(nodes[1]));
         assert!(targets.is_far_behind(other) && !targets.is_far_behind(holder));
         targets.record_status(holder, create_credit(800_000), &[], end);
         assert!(targets.is_running(holder) && !targets.is_running(other));
@@ -451,13 +446,13 @@ mod tests {
     fn node_that_has_lost_its_bytes_is_left_if_the_partner_has_them() {
         for partner_bytes in [900_000, 0] {
             let ((nodes, mut targets), now) = (create_targets(), Instant::now());
-            let [holder, partner] = [0, 3].map(|index| nodes[index].principal);
+            let [holder, partner] = [0, 3].map(|index| nodes[index]);
             targets.choose_next_step(holder, now);
             targets.record_status(holder, create_credit(900_000), &nodes[3..4], now);
             targets.record_disconnection(holder, now);
             targets.record_status(holder, create_credit(0), &nodes[3..4], now);
             let step = targets.choose_next_step(holder, now);
-            assert_eq!(step, NextStep::Call(nodes[3].clone()));
+            assert_eq!(step, NextStep::Call(nodes[3]));
             targets.record_status(partner, create_credit(partner_bytes), &nodes[..1], now);
             assert_eq!(targets.is_running(partner), partner_bytes > 0);
             assert_eq!(targets.is_running(holder), partner_bytes == 0);
@@ -467,14 +462,14 @@ mod tests {
     }
 
     /// Returns targets in which node 0 has failed with 900,000 bytes at `now`, and node 1 is called.
-    fn fail_holder(may_resume: bool, now: Instant) -> (Vec<Endpoint>, UploadTargets) {
+    fn fail_holder(may_resume: bool, now: Instant) -> (Vec<Principal>, UploadTargets) {
         let (nodes, mut targets) = create_targets();
-        let holder = nodes[0].principal;
+        let holder = nodes[0];
         targets.choose_next_step(holder, now);
         targets.record_status(holder, create_credit(900_000), &[], now);
         targets.record_failure(holder, may_resume, now);
         let step = targets.choose_next_step(holder, now);
-        assert_eq!(step, NextStep::Call(nodes[1].clone()));
+        assert_eq!(step, NextStep::Call(nodes[1]));
         (nodes, targets)
     }
 
@@ -482,14 +477,14 @@ mod tests {
     fn list_retries(may_resume: bool, byte_count: u64) -> Vec<u32> {
         let start = Instant::now();
         let (nodes, mut targets) = fail_holder(may_resume, start);
-        let [holder, other] = [0, 1].map(|index| nodes[index].principal);
+        let [holder, other] = [0, 1].map(|index| nodes[index]);
         let is_called = |&milliseconds: &u32| {
             let now = start + milliseconds * MILLISECOND;
             targets.record_status(other, create_credit(byte_count), &nodes[..1], now);
             let step = targets.choose_next_step(holder, now);
             targets.record_failure(holder, may_resume, now);
             assert!(targets.is_running(other));
-            step == NextStep::Call(nodes[0].clone())
+            step == NextStep::Call(nodes[0])
         };
         (0..5_000).step_by(250).filter(is_called).collect()
     }
@@ -505,10 +500,10 @@ mod tests {
     fn holder_that_failed_during_an_outage_wins_with_its_first_credit() {
         let start = Instant::now();
         let ((nodes, mut targets), now) = (fail_holder(true, start), start + RETRY_DELAY);
-        let [holder, other] = [0, 1].map(|index| nodes[index].principal);
+        let [holder, other] = [0, 1].map(|index| nodes[index]);
         targets.record_status(other, create_credit(0), &[], now);
         let step = targets.choose_next_step(holder, now);
-        assert_eq!(step, NextStep::Call(nodes[0].clone()));
+        assert_eq!(step, NextStep::Call(nodes[0]));
         targets.record_status(holder, None, &[], now);
         targets.record_status(other, create_credit(1_000), &[], now);
         assert!(targets.is_running(holder) && targets.is_running(other));
@@ -520,14 +515,14 @@ mod tests {
         targets.choose_next_step(holder, now);
         targets.record_status(other, create_credit(1_000), &[], now);
         let step = targets.choose_next_step(holder, now + RETRY_DELAY);
-        assert_eq!(step, NextStep::Call(nodes[0].clone()));
+        assert_eq!(step, NextStep::Call(nodes[0]));
     }
 
     #[test]
     fn part_of_a_block_is_a_lead_if_it_takes_the_bank_over_a_second() {
         for (rate, is_lead) in [(99_000.0, true), (100_000.0, false)] {
             let ((nodes, mut targets), start) = (create_targets(), Instant::now());
-            let [holder, other] = [0, 1].map(|index| nodes[index].principal);
+            let [holder, other] = [0, 1].map(|index| nodes[index]);
             targets.set_rate(rate);
             targets.choose_next_step(holder, start);
             targets.record_status(holder, create_credit(100_000), &[], start);
@@ -540,7 +535,7 @@ mod tests {
     #[test]
     fn path_that_was_too_slow_is_called_last_despite_its_lead() {
         let ((nodes, mut targets), start) = (create_targets(), Instant::now());
-        let [holder, other] = [0, 1].map(|index| nodes[index].principal);
+        let [holder, other] = [0, 1].map(|index| nodes[index]);
         targets.set_rate(0.0);
         targets.choose_next_step(holder, start);
         targets.record_status(holder, create_credit(100_000), &[], start);
@@ -555,11 +550,11 @@ mod tests {
     #[test]
     fn node_without_a_byte_is_called_first_only_if_none_is_assigned() {
         let (nodes, _) = create_targets();
-        let holders = [(nodes[4].clone(), 0)];
+        let holders = [(nodes[4], 0)];
         for (assigned, expected) in [(&nodes[5..], &nodes[5]), (&[], &nodes[4])] {
             let mut targets = UploadTargets::new(&holders, assigned, &[], true);
-            let step = targets.choose_next_step(nodes[5].principal, Instant::now());
-            assert_eq!(step, NextStep::Call(expected.clone()));
+            let step = targets.choose_next_step(nodes[5], Instant::now());
+            assert_eq!(step, NextStep::Call(*expected));
         }
     }
 
@@ -567,13 +562,10 @@ mod tests {
     fn errors_of_the_assigned_nodes_end_the_upload_without_a_fallback() {
         let ((nodes, mut targets), now) = (create_targets(), Instant::now());
         for node in &nodes[..4] {
-            let step = targets.choose_next_step(nodes[5].principal, now);
-            assert_eq!(step, NextStep::Call(node.clone()));
-            targets.record_failure(node.principal, true, now);
+            let step = targets.choose_next_step(nodes[5], now);
+            assert_eq!(step, NextStep::Call(*node));
+            targets.record_failure(*node, true, now);
         }
-        assert_eq!(
-            targets.choose_next_step(nodes[5].principal, now),
-            NextStep::Fail
-        );
+        assert_eq!(targets.choose_next_step(nodes[5], now), NextStep::Fail);
     }
 }

@@ -1,0 +1,18 @@
+//! The decisions that move bodies: which nodes a bank calls, and which nodes get the copies.
+//!
+//! They are pure state machines, to which the caller passes the time. `tests/overload` runs them on nodes with finite resources.
+
+mod copy_calls;
+mod partners;
+mod upload_targets;
+
+use std::time::Duration;
+
+pub use copy_calls::CopyCalls;
+pub use partners::{CopyContext, PARTNER_DELAY_WINDOW, Partners};
+pub use upload_targets::{HeldBytes, NextStep, UploadTargets};
+
+/// The unit in which a body is written, forwarded, checked and resumed.
+pub const BLOCK_BYTES: usize = 256 << 10;
+/// The interval at which a node that can make progress sends the status of an upload.
+pub const STATUS_INTERVAL: Duration = Duration::from_millis(250);

@@ -1,0 +1,88 @@
+//! The parameters of a simulated round, and what it measures.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use crate::resources::Kind;
+
+pub const SITE_COUNT: u32 = 4;
+pub const LINK: &[Kind] = &[Kind::Inbound, Kind::Outbound];
+/// In bytes per second.
+pub const MBIT: f64 = 125_000.0;
+pub const MIB: f64 = 1_048_576.0;
+
+/// The burst of one round with default settings. Each site has one coordinator and one verifier.
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub seed: u64,
+    pub ingest_count: u32,
+    /// Whether each coordinator runs on the machine of an ingest node.
+    pub shares_machines: bool,
+    /// The bytes per second of each machine's inbound link, outbound link, CPU and disk.
+    pub rates: [f64; 4],
+    /// The time that a verifier takes for one proof.
+    pub verification_time: Duration,
+    pub dimension: u64,
+    pub bank_count: u32,
+    /// The number of banks that die during their upload.
+    pub dead_count: u32,
+    /// The rate of each bank's link is drawn from these.
+    pub bank_rates: Vec<f64>,
+    /// The uploads start at random within this time, which ends 1 s before the deadline.
+    pub burst: Duration,
+    pub fault: Option<Fault>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Fault {
+    SiteLost,
+    /// These resources of one site's machines have this share of their rate.
+    SlowSite(&'static [Kind], f64),
+}
+
+#[derive(Debug, Default, PartialEq)]
+pub struct Report {
+    pub is_sealed: bool,
+    /// From the scheduled deadline to the seal.
+    pub turnaround_s: f64,
+    /// The time that the burst or the scarcest resource needs, divided by the time from the burst's start to the seal.
+    pub efficiency: f64,
+    /// The bytes that the live banks have sent, divided by those of their bodies.
+    pub sent_ratio: f64,
+    pub call_count: u32,
+    /// The live banks that are not in the sum.
+    pub false_refusal_count: usize,
+    pub election_count: u32,
+    pub failed_fold_count: u32,
+    /// The copies of bodies that coordinators have stored.
+    pub coordinator_body_count: u32,
+    pub alarms: BTreeSet<&'static str>,
+}
+
+impl Scenario {
+    /// Returns a burst that the machines take with ease.
+    pub fn create_light() -> Self {
+        Self {
+            seed: 0,
+            ingest_count: 4,
+            shares_machines: false,
+            rates: [10_000.0 * MBIT, 10_000.0 * MBIT, 400.0 * MIB, 1_000.0 * MIB],
+            verification_time: Duration::from_millis(5),
+            dimension: 500_000,
+            bank_count: 120,
+            dead_count: 0,
+            bank_rates: vec![100.0 * MBIT],
+            burst: Duration::from_secs(12),
+            fault: None,
+        }
+    }
+
+    pub fn with_rate(mut self, kinds: &[Kind], rate: f64) -> Self {
+        (kinds.iter()).for_each(|&kind| self.rates[kind as usize] = rate);
+        self
+    }
+
+    /// Returns the time from the start of the simulation, by which a fault has been detected.
+    pub fn get_deadline(&self) -> Duration {
+        self.burst + Duration::from_secs(6)
+    }
+}

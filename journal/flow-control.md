@@ -1,0 +1,37 @@
+# Flow control
+
+## Problem
+
+Past saturation, release 0.4 (`fe113f88`) takes slowness for failure, and its reactions add load. In `workloads/overload.toml`, 600 bodies arrive three times as fast as the links take them.
+On three cores, with `duration_s = 110` so that the banks can prove in time, the round was **aborted**: 50 banks were accepted, and 404 got `body_missing`.
+
+The logs show the order. Every upload is admitted at once, so about 150 connections and their copies share each link. A message then waits for one turn of each, which is over a second.
+Banks take that for a stall, and call further nodes: 6,058 calls for 600 bodies, 2,811 of them to coordinators. Each cancelled call leaves its socket buffers on the link. Late copies put nodes out of the ring, which hand over their uploads.
+
+## The simulation
+
+`crates/proofgate-core/tests/overload` runs one burst in steps of 20 ms, on machines with an inbound link, an outbound link, a CPU and a disk. Flows get max-min fair shares, and a message or a sync waits for one quantum of each flow at a saturated resource.
+A round of 480 banks takes about a second.
+
+| Real code | Simulated | Left out |
+|---|---|---|
+| `UploadTargets`, `CopyCalls`, `Partners` (moved to `proofgate_core::flow` for this), `Placement`, `CoordinatorDelays`, `Handover`, `RoundDriver`, `FoldScheduler`, `AcceptanceQueue`, and `ClusterState` with signed evidence | Bytes, statuses, heartbeats and polls; the flags of a heartbeat; the transfers and timeouts of a fold; Raft as the timing of a commit and of an election; a verifier as a queue | The memory budget, test transfers, a bank's reconnections and its rate samples, the commit of a header, the second verification path, small bodies, and all that follows the seal |
+
+Its results for the mechanisms of 0.4. *Efficiency* is the time that the scarcest resource needs, divided by the time from the start of the burst to the seal.
+
+| Scenario | Turnaround, s | Efficiency | Bytes per body | Copies on coordinators | Elections |
+|---|--:|--:|--:|--:|--:|
+| That of `overload.toml` | 26.8 | 0.86 | 1.89 | 797 | 1 |
+| The same, in 3 s instead of 12 | 36.2 | 0.86 | 2.08 | 583 | 6 |
+| Links, 1.25 times overloaded | 8.5 | 0.82 | 1.57 | 430 | 0 |
+| CPUs, the same | 2.5 | 1.01 | 1.24 | 480 | 2 |
+| Disks, the same | 46.4 | 0.38 | 14.68 | 460 | 0 |
+| Verifiers, 1.25 to 10 times | 6.1 to 26.8 | 0.99 | 1.00 | 0 | 0 |
+| Cloud disks and a site lost, 2,400 banks | 7.3 | 0.94 | 1.00 | 0 | 0 |
+| 20,000,000 parameters: a site lost; its links at 10% | 1.0; 4.8 | | | | |
+| The same with three dead uploads | 86.5 | | | | |
+
+It reproduces the reactions, in the order of the logs, and the 87 s of a dead upload. It does not reproduce their whole depth: no bank is refused, where the real run refused most, and the cloud disks only raise a false `slow_coordinator`, where eight real machines took 61 to 98 s.
+So a scenario that passes here is no evidence that the service does; one that fails here is a bug.
+
+Wrong guess: that hedges cost little, since they send nothing before their node answers. Without the 512 KiB that a cancelled call leaves in its socket buffers, the first row had an efficiency of 0.97 and 1.30 bytes per body.
