@@ -122,7 +122,7 @@ def test_a_bank_is_warned_before_its_certificate_expires(create_cluster, caplog)
     cluster.open_bank(1)
     assert not caplog.messages
     script = """"$0" identity request bank-1 > bank-1.csr
-        "$0" ca sign --authority ../../ca --role bank --validity 9d --output . bank-1.csr
+        "$0" ca sign --authority ../../ca --role bank --validity 15m --output . bank-1.csr
         "$0" identity install bank-1.crt"""
     subprocess.run(["sh", "-ec", script, BINARY], cwd=cluster.get_bank_config(1).parent, check=True)
     cluster.open_bank(1)

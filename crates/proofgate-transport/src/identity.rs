@@ -1,9 +1,9 @@
 //! The key and certificates of one principal, and their TLS configuration.
 
 use std::{
-    ops::{Bound, RangeBounds},
+    ops::RangeBounds,
     path::{Path, PathBuf},
-    sync::{Arc, LazyLock},
+    sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
@@ -11,14 +11,10 @@ use ed25519_dalek::SigningKey;
 use parking_lot::Mutex;
 use proofgate_core::{Principal, PublicKey};
 use rustls::{
-    ClientConfig, RootCertStore, ServerConfig,
+    ClientConfig, ServerConfig,
     client::Resumption,
-    crypto::{
-        CryptoProvider,
-        aws_lc_rs::{self, kx_group},
-    },
     pki_types::{CertificateDer, UnixTime},
-    server::{NoServerSessionStorage, ResolvesServerCertUsingSni, WebPkiClientVerifier},
+    server::{NoServerSessionStorage, ResolvesServerCertUsingSni},
     sign::{CertifiedKey, SingleCertAndKey},
     version::TLS13,
 };
@@ -30,18 +26,10 @@ use crate::{
         CA_CERTIFICATE_FILE, CERTIFICATE_FILE, ExpiringPeers, Expiry, KEY_FILE, PemKind, PkiError,
         decode_certificates,
         files::{encode_key, read_key, replace_text},
-        get_expiry, inspect_certificate, parse_certificate, parse_x509, read_certificates,
-        read_pem,
+        inspect_certificate, parse_certificate, parse_x509, read_certificates, read_pem,
+        trust::{PROVIDER, TrustPeriod, TrustRoots, Verifier, build_verifier},
     },
 };
-
-/// With the default groups, a client also generates a P-384 share that no node selects.
-static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
-    Arc::new(CryptoProvider {
-        kx_groups: vec![kx_group::X25519MLKEM768, kx_group::X25519],
-        ..aws_lc_rs::default_provider()
-    })
-});
 
 const EXPIRY_LOG_INTERVAL: Duration = Duration::from_secs(3_600);
 /// An open connection is closed within twice this time once the authority of its peer is no longer trusted.
@@ -77,6 +65,8 @@ struct CertificateFiles {
 pub(crate) struct Credentials {
     pub client_config: Arc<ClientConfig>,
     pub server_config: Arc<ServerConfig>,
+    /// The certificates of `ca.crt`.
+    pub authorities: Arc<[CertificateDer<'static>]>,
     /// `None` if every authority has expired.
     verifier: Option<Verifier>,
     peer: Peer,
@@ -306,15 +296,18 @@ impl CertificateFiles {
         now: SystemTime,
     ) -> Result<Credentials, PkiError> {
         let chain = decode_certificates(&self.certificate)?;
-        let (peer, expiry) = parse_certificate(&chain[0])?;
+        let peer = parse_certificate(&chain[0])?;
         if peer.public_key.0 != signing_key.verifying_key().to_bytes() {
             return Err(PkiError::KeyMismatch(KEY_FILE));
         }
-        let trust = TrustRoots::parse(&self.ca_certificates, &chain[chain.len() - 1], now)
-            .map_err(|error| error.name_file(Path::new(CA_CERTIFICATE_FILE)))?;
-        let roots = Arc::new(trust.roots);
-        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone());
-        let verifier = verifier.build().ok();
+        let name_file = |error: PkiError| error.name_file(Path::new(CA_CERTIFICATE_FILE));
+        let authorities = decode_certificates(&self.ca_certificates).map_err(name_file)?;
+        let trust = TrustRoots::parse(&authorities, now).map_err(name_file)?;
+        let (roots, expiry) = (
+            Arc::new(trust.roots),
+            Expiry::from_chain(&chain, &authorities)?,
+        );
+        let verifier = build_verifier(roots.clone());
         let key = CertifiedKey::from_der(chain, encode_key(signing_key).into(), &PROVIDER)?;
         let resolver = Arc::new(SingleCertAndKey::from(key));
 
@@ -345,55 +338,9 @@ impl CertificateFiles {
             server_config: Arc::new(server_config),
             verifier,
             peer,
-            expiry: Expiry {
-                certificate: expiry,
-                authority: trust.issuer_expiry,
-            },
+            expiry,
+            authorities: authorities.into(),
             trust_period: trust.period,
-        })
-    }
-}
-
-type Verifier = Arc<dyn rustls::server::danger::ClientCertVerifier>;
-type TrustPeriod = (Bound<SystemTime>, Bound<SystemTime>);
-
-/// The contents of `ca.crt`. TLS libraries do not check the validity of a root themselves.
-struct TrustRoots {
-    /// The authorities that have not expired.
-    roots: RootCertStore,
-    /// From the latest expiry outside `roots` to the earliest one among them.
-    period: TrustPeriod,
-    /// The latest expiry among the issuers of the certificate, or among all if it has none.
-    issuer_expiry: SystemTime,
-}
-
-impl TrustRoots {
-    fn parse(
-        ca_certificates: &str,
-        certificate: &CertificateDer,
-        now: SystemTime,
-    ) -> Result<Self, PkiError> {
-        let certificate = parse_x509(certificate)?;
-        let (mut roots, mut expiries) = (RootCertStore::empty(), Vec::new());
-        for der in decode_certificates(ca_certificates)? {
-            let authority = parse_x509(&der)?;
-            let expiry = get_expiry(&authority);
-            let is_issuer = authority.subject().as_raw() == certificate.issuer().as_raw();
-            expiries.push((is_issuer, expiry));
-            if now <= expiry {
-                roots.add(der)?;
-            }
-        }
-        let times = expiries.iter().map(|&(_, expiry)| expiry);
-        let start = times.clone().filter(|&expiry| expiry < now).max();
-        let end = times.filter(|&expiry| now <= expiry).min();
-        Ok(Self {
-            roots,
-            period: (
-                start.map_or(Bound::Unbounded, Bound::Excluded),
-                end.map_or(Bound::Unbounded, Bound::Included),
-            ),
-            issuer_expiry: expiries.iter().max().expect("the file has a certificate").1,
         })
     }
 }

@@ -28,7 +28,7 @@ use crate::{
     keepalive::{Activity, MonitoredStream},
     limits::{BankTable, BankUsage},
     pacing::{Pacer, TrafficReporter},
-    pki::parse_certificate,
+    pki::{Expiry, parse_certificate},
     profile::get_profile,
     responder::{Caller, Responder},
     router::Route,
@@ -204,12 +204,13 @@ impl Server {
         let acceptor = TlsAcceptor::from(credentials.server_config.clone());
         let mut stream = acceptor.accept(stream).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-        let (peer, certificate_expiry) = parse_certificate(chain.first().ok_or("no certificate")?)?;
+        let peer = parse_certificate(chain.first().ok_or("no certificate")?)?;
+        let expiry = Expiry::from_chain(chain, &credentials.authorities)?;
         let (identity, chain) = (self.identity.clone(), chain.to_vec());
         let distrusted = async move { identity.wait_until_distrusted(credentials, chain).await };
         if matches!(peer.principal.role, Role::Bank | Role::Operator) {
             let expiring_peers = self.identity.get_expiring_peers();
-            expiring_peers.record_connection(peer.principal, certificate_expiry);
+            expiring_peers.record_connection(peer.principal, expiry);
         }
         stream.get_mut().0.move_to_runtime(self.get_runtime(peer))?;
         let bank = (peer.principal.role == Role::Bank).then(|| self.banks.get_usage(peer));
@@ -236,7 +237,7 @@ impl Server {
         Ok(Box::new(Session {
             connection: builder.handshake(stream).await?,
             peer,
-            certificate_expiry,
+            certificate_expiry: expiry.get_earliest(),
             distrusted: Some(distrusted.boxed()),
             bank,
             activity,

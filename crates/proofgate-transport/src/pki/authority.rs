@@ -8,10 +8,12 @@ use std::{
 
 use proofgate_core::{Principal, PublicKey, Role};
 use rcgen::{
-    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, PublicKeyData, SerialNumber,
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyIdMethod, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber, SigningKey,
 };
+use rustls::pki_types::{CertificateDer, UnixTime};
 use time::OffsetDateTime;
+use x509_parser::extensions::ParsedExtension;
 
 use super::{
     CA_CERTIFICATE_FILE, CA_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, PemKind, PkiError,
@@ -19,15 +21,19 @@ use super::{
     files::{self, Durability, access_file},
     get_expiry, parse_x509, read_pem,
     subject::{build_params, verify_request},
+    trust::verify_chain,
 };
 
 const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 /// A certificate is valid from this long before it is signed, to tolerate clock skew.
 const BACKDATING: Duration = Duration::from_secs(60 * 60);
+/// The fields of a `TBSCertificate` start with the version, the serial number and the algorithm (RFC 5280).
+const ISSUER_INDEX: usize = 3;
 
 /// The key that signs every certificate of a consortium.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
+    certificate: CertificateDer<'static>,
     certificate_pem: String,
     expiry: SystemTime,
 }
@@ -62,7 +68,7 @@ impl Authority {
         let public_key_info = key_pair.subject_public_key_info();
         let path = directory.join(CA_CERTIFICATE_FILE);
         let certificate_pem = read_pem(&path, PemKind::Certificate)?;
-        let (issuer, expiry) = access_file(&path, || {
+        let (issuer, certificate, expiry) = access_file(&path, || {
             let certificates = decode_certificates(&certificate_pem)?;
             let own_certificates = certificates.iter().filter_map(|der| {
                 let parsed = parse_x509(der).ok()?;
@@ -71,10 +77,15 @@ impl Authority {
             let (certificate, expiry) = own_certificates
                 .max_by_key(|&(_, expiry)| expiry)
                 .ok_or(PkiError::KeyMismatch(CA_KEY_FILE))?;
-            Ok((Issuer::from_ca_cert_der(certificate, key_pair)?, expiry))
+            Ok((
+                build_issuer(certificate, key_pair)?,
+                certificate.clone(),
+                expiry,
+            ))
         })?;
         Ok(Self {
             issuer,
+            certificate,
             certificate_pem,
             expiry,
         })
@@ -122,8 +133,50 @@ impl Authority {
         if matches!(role, Role::Coordinator | Role::Ingest) {
             params.insert_extended_key_usage(ExtendedKeyUsagePurpose::ServerAuth);
         }
-        Ok(params.signed_by(public_key, &self.issuer)?.pem())
+        let certificate = self.replace_issuer(params.signed_by(public_key, &self.issuer)?.der())?;
+        let roots = std::slice::from_ref(&self.certificate);
+        verify_chain(&certificate, &[], roots, UnixTime::now()).map_err(PkiError::Unusable)?;
+        let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
+        Ok(pem::encode_config(
+            &pem::Pem::new("CERTIFICATE", certificate.to_vec()),
+            config,
+        ))
     }
+
+    /// Signs `certificate` again, with the bytes of the authority's subject as its issuer. Verifiers compare
+    /// those bytes, and rcgen cannot represent a repeated attribute, as in `DC=bank, DC=example`.
+    fn replace_issuer(&self, certificate: &[u8]) -> Result<CertificateDer<'static>, PkiError> {
+        let mut parts = split_sequence(certificate);
+        let mut fields = split_sequence(&parts[0]);
+        fields[ISSUER_INDEX] = parse_x509(&self.certificate)?.subject().as_raw().to_vec();
+        parts[0] = join_sequence(&fields);
+        let signature = self.issuer.key().sign(&parts[0])?;
+        parts[2] =
+            yasna::construct_der(|it| it.write_bitvec_bytes(&signature, 8 * signature.len()));
+        Ok(join_sequence(&parts).into())
+    }
+}
+
+/// Returns an issuer with the key identifier of `certificate`, and not its name.
+fn build_issuer(certificate: &[u8], key: KeyPair) -> Result<Issuer<'static, KeyPair>, PkiError> {
+    let mut params = CertificateParams::default();
+    for extension in parse_x509(certificate)?.extensions() {
+        if let ParsedExtension::SubjectKeyIdentifier(identifier) = extension.parsed_extension() {
+            params.key_identifier_method = KeyIdMethod::PreSpecified(identifier.0.to_vec());
+        }
+    }
+    Ok(Issuer::new(params, key))
+}
+
+fn split_sequence(der: &[u8]) -> Vec<Vec<u8>> {
+    let elements = yasna::parse_der(der, |it| it.collect_sequence_of(|it| it.read_der()));
+    elements.expect("rcgen has written a DER sequence")
+}
+
+fn join_sequence(elements: &[Vec<u8>]) -> Vec<u8> {
+    yasna::construct_der(|writer| {
+        writer.write_sequence(|writer| elements.iter().for_each(|it| writer.next().write_der(it)));
+    })
 }
 
 fn set_validity(params: &mut CertificateParams, validity: Duration) -> Result<(), PkiError> {

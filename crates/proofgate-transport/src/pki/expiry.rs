@@ -8,9 +8,14 @@ use std::{
 use humantime::format_rfc3339_seconds;
 use parking_lot::Mutex;
 use proofgate_core::Principal;
+use rustls::pki_types::{CertificateDer, UnixTime};
 
-/// Warnings start this long before a certificate expires.
+use super::{PkiError, get_expiry, parse_x509, trust::verify_chain};
+
+/// Warnings start this long before an authority expires, and no earlier for any other certificate.
 pub const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(30 * 86_400);
+/// Automatic renewals are usually due with a third of the lifetime left, so they precede a warning at a quarter.
+const WARNING_LIFETIME_DIVISOR: u32 = 4;
 /// A peer that has not connected for this long has left, or has been revoked.
 const PEER_RETENTION: Duration = Duration::from_secs(7 * 86_400);
 const MAX_LISTED_PEER_COUNT: usize = 10;
@@ -20,50 +25,116 @@ const MAX_LISTED_PEER_COUNT: usize = 10;
 pub struct Expiry {
     /// The end of the identity's own certificate.
     pub certificate: SystemTime,
-    /// The end of the certificate of the authority that issued it.
+    /// The time after which its chain leads to no trusted authority: the end of an intermediate or of a root.
     pub authority: SystemTime,
+    /// How long before `certificate` its warnings start.
+    warning_period: Duration,
+    is_intermediate: bool,
 }
 
 impl Expiry {
+    /// Finds the expiry of the first certificate of `chain`, for a peer that trusts `roots`.
+    pub(crate) fn from_chain(
+        chain: &[CertificateDer],
+        roots: &[CertificateDer],
+    ) -> Result<Self, PkiError> {
+        let (leaf, mut authorities) = (parse_x509(&chain[0])?, Vec::new());
+        for (certificates, is_intermediate) in [(&chain[1..], true), (roots, false)] {
+            let parsed = (certificates.iter())
+                .filter_map(|der| Some((der, parse_x509(der).ok()?, is_intermediate)));
+            authorities.extend(parsed);
+        }
+        let intermediates = authorities.iter().filter(|it| it.2).map(|it| it.1.issuer());
+        let issuers = Vec::from_iter(intermediates.chain([leaf.issuer()]).map(|it| it.as_raw()));
+        let mut candidates =
+            Vec::from_iter(authorities.iter().map(|(_, parsed, is_intermediate)| {
+                let is_issuer = issuers.contains(&parsed.subject().as_raw());
+                (is_issuer, get_expiry(parsed), *is_intermediate)
+            }));
+        let latest = *candidates
+            .iter()
+            .max()
+            .ok_or(rustls::Error::NoCertificatesPresented)?;
+        candidates.retain(|&candidate| candidate.0 && candidate != latest);
+        candidates.sort_unstable();
+        // Names do not decide: a chain may hold unused or cross-signed certificates, and two keys may share a name.
+        let certificate = get_expiry(&leaf);
+        let since_epoch =
+            (certificate.min(SystemTime::now())).duration_since(SystemTime::UNIX_EPOCH);
+        let time = UnixTime::since_unix_epoch(since_epoch.unwrap_or_default());
+        let index = candidates.partition_point(|&(_, end, _)| {
+            let [intermediates, roots] = [true, false].map(|is_intermediate| {
+                let remaining = (authorities.iter())
+                    .filter(|it| it.2 == is_intermediate && get_expiry(&it.1) > end);
+                Vec::from_iter(remaining.map(|it| it.0.clone()))
+            });
+            verify_chain(&chain[0], &intermediates, &roots, time).is_ok()
+        });
+        let (_, authority, is_intermediate) = *candidates.get(index).unwrap_or(&latest);
+        let lifetime = certificate.duration_since(leaf.validity().not_before.to_datetime().into());
+        Ok(Self {
+            certificate,
+            authority,
+            warning_period: (lifetime.unwrap_or_default() / WARNING_LIFETIME_DIVISOR)
+                .min(EXPIRY_WARNING_PERIOD),
+            is_intermediate,
+        })
+    }
+
     /// Returns the earlier of the two times.
     pub fn get_earliest(&self) -> SystemTime {
         self.certificate.min(self.authority)
     }
 
-    /// Returns what expires within [`EXPIRY_WARNING_PERIOD`], and what to do about it.
+    /// Returns what is about to expire, and what to do about it.
     pub fn describe_warning(&self) -> Option<String> {
-        let (subject, remedy) = if self.authority <= self.certificate {
-            ("the authority's certificate", "rotate the authority")
-        } else {
-            ("the certificate", "renew it")
+        let (time, subject, remedy) = self.find_imminent()?;
+        let time = format_rfc3339_seconds(time);
+        Some(format!("{subject} expires at {time}; {remedy}"))
+    }
+
+    /// Returns the time, the name and the remedy of the first certificate whose warning period has begun.
+    fn find_imminent(&self) -> Option<(SystemTime, &'static str, &'static str)> {
+        let authority = match self.is_intermediate {
+            true => (
+                self.authority,
+                "the intermediate authority's certificate",
+                "install a chain with its successor",
+            ),
+            false => (
+                self.authority,
+                "the authority's certificate",
+                "rotate the authority",
+            ),
         };
-        let time = self.get_earliest();
-        is_imminent(time).then(|| {
-            format!(
-                "{subject} expires at {}; {remedy}",
-                format_rfc3339_seconds(time)
-            )
-        })
+        let own = (self.certificate, "the certificate", "renew it");
+        [
+            (authority, EXPIRY_WARNING_PERIOD),
+            (own, self.warning_period),
+        ]
+        .into_iter()
+        .filter_map(|(entry, period)| (entry.0 < SystemTime::now() + period).then_some(entry))
+        .min_by_key(|&(time, ..)| time)
+    }
+
+    fn is_imminent(&self) -> bool {
+        self.find_imminent().is_some()
     }
 }
 
-pub(super) fn is_imminent(expiry: SystemTime) -> bool {
-    expiry < SystemTime::now() + EXPIRY_WARNING_PERIOD
-}
-
-/// For each client of a node, the expiry of the certificate of its latest connection, and the start of that connection.
+/// For each client of a node, the expiry of the chain of its latest connection, and the start of that connection.
 #[derive(Default)]
-pub struct ExpiringPeers(Mutex<BTreeMap<Principal, (SystemTime, Instant)>>);
+pub struct ExpiringPeers(Mutex<BTreeMap<Principal, (Expiry, Instant)>>);
 
 impl ExpiringPeers {
-    pub(crate) fn record_connection(&self, principal: Principal, expiry: SystemTime) {
+    pub(crate) fn record_connection(&self, principal: Principal, expiry: Expiry) {
         self.0.lock().insert(principal, (expiry, Instant::now()));
     }
 
     /// Lists the clients whose certificate is about to expire, each with the age of its connection.
     pub fn list_expiring(&self) -> Vec<(Principal, Duration)> {
         let peers = self.0.lock();
-        let expiring = peers.iter().filter(|(_, (expiry, _))| is_imminent(*expiry));
+        let expiring = peers.iter().filter(|(_, (expiry, _))| expiry.is_imminent());
         Vec::from_iter(expiring.map(|(&peer, (_, connected_at))| (peer, connected_at.elapsed())))
     }
 
@@ -73,7 +144,7 @@ impl ExpiringPeers {
             .lock()
             .get(&principal)
             .is_some_and(|(expiry, connected_at)| {
-                !is_imminent(*expiry) && connected_at.elapsed() <= max_age
+                !expiry.is_imminent() && connected_at.elapsed() <= max_age
             })
     }
 
@@ -82,7 +153,7 @@ impl ExpiringPeers {
         let mut peers = self.0.lock();
         if peers
             .get(&principal)
-            .is_some_and(|(expiry, _)| is_imminent(*expiry))
+            .is_some_and(|(expiry, _)| expiry.is_imminent())
         {
             peers.remove(&principal);
         }
@@ -92,12 +163,13 @@ impl ExpiringPeers {
     pub fn describe_warning(&self) -> Option<String> {
         let mut peers = self.0.lock();
         peers.retain(|_, (_, connected_at)| connected_at.elapsed() < PEER_RETENTION);
-        let mut entries: Vec<_> = peers.iter().map(|(peer, (time, _))| (time, peer)).collect();
-        entries.retain(|&(&time, _)| is_imminent(time));
+        let imminent = (peers.iter())
+            .filter_map(|(peer, (expiry, _))| Some((expiry.find_imminent()?.0, peer)));
+        let mut entries = Vec::from_iter(imminent);
         entries.sort_unstable();
         let listed = entries.iter().take(MAX_LISTED_PEER_COUNT);
         let listed: Vec<_> = listed
-            .map(|&(&time, peer)| format!("{peer} at {}", format_rfc3339_seconds(time)))
+            .map(|&(time, peer)| format!("{peer} at {}", format_rfc3339_seconds(time)))
             .collect();
         (!entries.is_empty()).then(|| {
             format!(

@@ -8,6 +8,7 @@ mod encoding;
 mod expiry;
 pub(crate) mod files;
 mod subject;
+pub(crate) mod trust;
 
 use std::{
     io,
@@ -104,6 +105,11 @@ pub enum PkiError {
     /// The certificate is not yet valid or has an untrusted issuer.
     #[error("verification against ca.crt failed: {0}")]
     Untrusted(rustls::Error),
+    /// The authority's certificate does not permit the certificate that it has signed.
+    #[error(
+        "no peer would accept the certificate; check the constraints of ca.crt, which must permit the requested names and proofgate.invalid: {0}"
+    )]
+    Unusable(rustls::Error),
     /// A request or certificate cannot be generated.
     #[error(transparent)]
     Generation(#[from] rcgen::Error),

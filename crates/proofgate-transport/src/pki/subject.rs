@@ -69,8 +69,8 @@ pub(crate) fn get_expiry(certificate: &X509Certificate) -> SystemTime {
     SystemTime::from(certificate.validity().not_after.to_datetime()).max(SystemTime::UNIX_EPOCH)
 }
 
-/// Returns the subject and the expiry of a DER certificate, without verifying its signature.
-pub(crate) fn parse_certificate(der: &[u8]) -> Result<(Peer, SystemTime), PkiError> {
+/// Returns the subject of a DER certificate, without verifying its signature.
+pub(crate) fn parse_certificate(der: &[u8]) -> Result<Peer, PkiError> {
     let certificate = parse_x509(der)?;
     let extension = (certificate.subject_alternative_name())
         .map_err(|error| PkiError::describe_malformed(EXPECTED_CERTIFICATE, error))?;
@@ -79,13 +79,12 @@ pub(crate) fn parse_certificate(der: &[u8]) -> Result<(Peer, SystemTime), PkiErr
         GeneralName::DNSName(name) => Some(*name),
         _ => None,
     });
-    let peer = parse_subject(dns_names, certificate.public_key().raw)?;
-    Ok((peer, get_expiry(&certificate)))
+    parse_subject(dns_names, certificate.public_key().raw)
 }
 
 /// Returns the subject of a PEM certificate, without verifying its issuer or validity.
 pub fn inspect_certificate(pem: &str) -> Result<Peer, PkiError> {
-    Ok(parse_certificate(&decode_certificates(pem)?[0])?.0)
+    parse_certificate(&decode_certificates(pem)?[0])
 }
 
 /// Does the same for every certificate in `pem` except those of authorities.
@@ -93,7 +92,7 @@ pub fn inspect_certificates(pem: &str) -> Result<Vec<Peer>, PkiError> {
     let mut peers = Vec::new();
     for der in decode_certificates(pem)? {
         if !parse_x509(&der)?.is_ca() {
-            peers.push(parse_certificate(&der)?.0);
+            peers.push(parse_certificate(&der)?);
         }
     }
     Ok(peers)

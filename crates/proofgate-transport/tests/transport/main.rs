@@ -1,6 +1,7 @@
 //! Tests of clients and servers on loopback sockets.
 
 mod access;
+mod chains;
 mod charges;
 mod expiry;
 mod fixture;

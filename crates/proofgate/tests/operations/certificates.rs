@@ -141,7 +141,7 @@ async fn enroll_takes_every_certificate_or_names_the_one_that_it_cannot() {
 async fn a_bank_and_the_operator_are_warned_before_the_certificate_of_the_bank_expires() {
     let cluster = TestCluster::start_minimal(create_long_settings()).await;
     let shell = cluster.get_bank_shell(1);
-    cluster.issue_certificate(&shell, parse_principal("bank-1"), "20d");
+    cluster.issue_certificate(&shell, parse_principal("bank-1"), "15m");
     cluster.open_round().await;
     let get_model = "proofgate model get --output model.safetensors";
     shell.expect_exit(get_model, 0, "bank-1: the certificate expires at 2");

@@ -226,7 +226,7 @@ async fn doctor_tries_every_node_and_names_the_problems_of_a_host_and_its_key() 
     );
 
     let unenrolled = Shell::new(cluster.get_directory().get_path().join("unenrolled"));
-    cluster.issue_certificate(&unenrolled, parse_principal("bank-9"), "1d");
+    cluster.issue_certificate(&unenrolled, parse_principal("bank-9"), "15m");
     unenrolled.write_file("bank.toml", "consortium = '../consortium.toml'");
     let diagnosis = expect_problem(&unenrolled, DOCTOR, "error", "not_enrolled", "bank-9");
     assert_eq!(diagnosis["problems"][0]["code"], "certificate_expiry");

@@ -138,11 +138,11 @@ async fn expiry_alarm_ends_with_the_renewal() {
             .filter(|alarm| alarm.kind == "client_certificate_expiring")
             .count()
     };
-    connect("20d", 2).await;
+    connect("15m", 2).await;
     (cluster.wait_for_every_status("two alarms", |status| count_alarms(status) == 2)).await;
     connect("365d", 1).await;
     (cluster.wait_for_every_status("no alarm", |status| count_alarms(status) == 0)).await;
     // A second host of the bank still has the old certificate.
-    connect("20d", 2).await;
+    connect("15m", 2).await;
     (cluster.wait_for_every_status("two alarms", |status| count_alarms(status) == 2)).await;
 }
