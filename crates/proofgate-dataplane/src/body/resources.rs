@@ -29,7 +29,7 @@ pub trait StoreObserver: Send + Sync {
     /// Tells the operator of a fault.
     fn raise_alarm(&self, kind: &'static str, message: String);
 
-    /// Lets a test fail the write or the sync that `step` names.
+    /// Lets a test fail the read, the write or the sync that `step` names.
     fn inject_fault(&self, step: &'static str) -> io::Result<()>;
 
     /// Returns the free space that bodies must leave on the disk.

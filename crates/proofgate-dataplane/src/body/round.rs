@@ -123,7 +123,10 @@ impl RoundBodies {
     }
 
     pub(super) fn read_record(&self, record: &Arc<Record>, range: Range<usize>) -> Option<Bytes> {
-        let error = match record.read_range(range) {
+        let error = match self
+            .segment
+            .repeat_read(|| record.read_range(range.clone()))
+        {
             Ok(bytes) => return Some(bytes),
             Err(error) => error,
         };
@@ -187,7 +190,8 @@ impl RoundBodies {
         if let Some(body) = self.checked.lock().get(&id) {
             return Some(body.clone());
         }
-        let body = self.check_slot(id, self.segment.find_slot(id)?);
+        let slot = self.segment.find_slot(id)?;
+        let body = self.segment.repeat_read(|| self.check_slot(id, slot));
         let body = body.inspect_err(|error| self.discard_body(id, error));
         let body = Arc::new(body.ok()?);
         Some(self.checked.lock().entry(id).or_insert(body).clone())

@@ -31,6 +31,7 @@ use crate::{
 };
 
 const FORMAT_VERSION: u8 = 1;
+const MAX_READ_ATTEMPTS: usize = 3;
 /// Records of at least this size bypass the page cache, which a round of them would only fill and evict.
 #[cfg(target_os = "linux")]
 const MIN_DIRECT_BYTES: usize = 1 << 20;
@@ -230,6 +231,18 @@ impl Segment {
         Ok(self.count_failed_syncs())
     }
 
+    /// Repeats a checked `read` that fails, since the disk or the cached pages may be wrong only once.
+    pub fn repeat_read<T>(&self, read: impl Fn() -> io::Result<T>) -> io::Result<T> {
+        (1..MAX_READ_ATTEMPTS).fold(read(), |result, _| {
+            result.or_else(|_| {
+                // This starts no sync, which would hide a failed writeback from the next commit.
+                #[cfg(target_os = "linux")]
+                rustix::fs::fadvise(&self.file, 0, None, rustix::fs::Advice::DontNeed)?;
+                read()
+            })
+        })
+    }
+
     /// Returns the header in `slot`, if its prefix is intact.
     pub fn read_header(&self, slot: u64) -> io::Result<Option<Header>> {
         let prefix = self.read_record(slot, 0..PREFIX_BYTES)?;
@@ -243,6 +256,7 @@ impl Segment {
     }
 
     fn read_record(&self, slot: u64, range: Range<usize>) -> io::Result<Bytes> {
+        self.observer.inject_fault("body_read_error")?;
         let start = range.start - range.start % PAGE_BYTES;
         let mut pages = self.pool.take_pages(range.end - start);
         self.file

@@ -42,6 +42,8 @@ pub struct Fixture {
 pub struct Faults {
     pub reserved_bytes: std::sync::atomic::AtomicU64,
     pub is_sync_failing: AtomicBool,
+    /// This many of the next reads fail.
+    pub read_error_count: std::sync::atomic::AtomicU64,
     pub alarms: Mutex<Vec<&'static str>>,
 }
 
@@ -320,7 +322,13 @@ impl StoreObserver for Faults {
     }
 
     fn inject_fault(&self, step: &'static str) -> io::Result<()> {
-        match step == "body_sync" && self.is_sync_failing.load(SeqCst) {
+        let take_error = || {
+            self.read_error_count
+                .fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1))
+        };
+        match (step == "body_sync" && self.is_sync_failing.load(SeqCst))
+            || (step == "body_read_error" && take_error().is_ok())
+        {
             true => Err(io::Error::other("injected")),
             false => Ok(()),
         }

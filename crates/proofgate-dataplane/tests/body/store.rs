@@ -127,6 +127,20 @@ async fn failed_sync_fails_every_body_with_unsynced_writes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn body_survives_transient_read_errors() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let submission: Submission = fixture.create_submission();
+    fixture.upload(&submission, &[&node]).await.unwrap();
+    for bodies in [node.bodies.clone(), reopen_store(&fixture, &node).await] {
+        node.faults.read_error_count.store(2, SeqCst);
+        assert!(bodies.read_proof(get_id(&submission)).is_some());
+        assert_eq!(node.faults.read_error_count.load(SeqCst), 0);
+    }
+    assert!(node.faults.alarms.lock().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn corrupt_block_is_never_returned_and_can_be_replaced() {
     let fixture = Fixture::new(LARGE_DIMENSION);
     let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
