@@ -15,7 +15,6 @@ A panic in `ClusterState::apply` would also recur on every replica at every star
 
 ## Leads of model testers
 
-- Two refusals that `proofgate load` had saved failed `refusal verify`, once. They belonged to the round of a rollback that was the first of a new committee, and the leaving coordinator had signed them.
-- A transient read error on a body of the open round discards it as `corrupt_body`.
+- Two leads were real, and are fixed: [a saved refusal that did not verify](leaver-signs-a-later-refusal.md), and [a body discarded after one failed read](read-error-discards-a-body.md).
 - By reading, a new disk that gets its snapshot before the file `restart` may never get that file, if the restart's operator is revoked.
 - Killed submissions leave `.tmp` files in a bank's state directory.

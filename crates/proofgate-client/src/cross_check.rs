@@ -3,7 +3,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use proofgate_proto::bank::GetRound;
+use proofgate_proto::bank::{GetRound, RoundInfo};
+use proofgate_transport::Endpoint;
 
 use crate::{Error, Session, refusal::CALL_TIMEOUT};
 
@@ -27,37 +28,45 @@ impl Session {
         self.cross_check_committee();
     }
 
-    /// Asks a coordinator other than the preferred one in the background, about once per `timeouts.request`.
+    /// Asks the other coordinators in turn until one answers, in the background and about once per `timeouts.request`.
     pub(crate) fn cross_check_committee(&self) {
         if let Some(index) = self.0.cross_check.lock().leading_index.take() {
             self.0.preferred_index.store(index, Relaxed);
         }
         let interval = self.0.timeouts.request;
-        let Some(failure_count) = self.0.cross_check.lock().take_if_due(interval) else {
+        if !self.0.cross_check.lock().take_if_due(interval) {
             return;
-        };
-        let mut others = self.list_coordinators(None).split_off(1);
-        let (index, endpoint) = others.swap_remove(failure_count % others.len());
+        }
+        let session = self.clone();
+        tokio::spawn(async move {
+            for (index, endpoint) in session.list_coordinators(None).split_off(1) {
+                let Some(info) = session.fetch_round_info(&endpoint).await else {
+                    continue;
+                };
+                // An evicted coordinator keeps its seat until it is replaced.
+                let ended_round = info.latest_certificate.map(|latest| latest.statement.round);
+                if ended_round > Some(session.get_ended_round()) {
+                    session.0.cross_check.lock().leading_index = Some(index);
+                }
+                break;
+            }
+        });
+    }
+
+    /// Asks `endpoint` once, and learns the committee changes that it knows. Returns its answer if that is valid.
+    pub(crate) async fn fetch_round_info(&self, endpoint: &Endpoint) -> Option<RoundInfo> {
         let request = GetRound {
             min_round: 0,
             wait_ms: 0,
             committee_version: self.get_committees().get_latest().version,
         };
-        let state = self.0.clone();
-        tokio::spawn(async move {
-            let answer = state.client.call(&endpoint, request, CALL_TIMEOUT).await;
-            let mut chain = state.chain.lock();
-            let Some(info) = answer
-                .ok()
-                .filter(|info| chain.check_round_info(info).is_ok())
-            else {
-                return state.cross_check.lock().failure_count += 1;
-            };
-            // An evicted coordinator keeps its seat until it is replaced.
-            let ended_round = info.latest_certificate.map(|latest| latest.statement.round);
-            if ended_round > Some(chain.get_ended_round()) {
-                state.cross_check.lock().leading_index = Some(index);
-            }
-        });
+        let info = self
+            .0
+            .client
+            .call(endpoint, request, CALL_TIMEOUT)
+            .await
+            .ok()?;
+        self.0.chain.lock().check_round_info(&info).ok()?;
+        Some(info)
     }
 }

@@ -7,8 +7,6 @@ pub(crate) struct CrossCheck {
     started_at: Instant,
     /// The share of the interval after which it is due. It is random, so that banks ask at different times.
     interval_share: f64,
-    /// Each failure selects the next coordinator.
-    pub(crate) failure_count: usize,
     /// The coordinator that has shown a later round, which the next call prefers.
     pub(crate) leading_index: Option<usize>,
     /// Whether [`Self::expedite_once`] has been called.
@@ -16,11 +14,10 @@ pub(crate) struct CrossCheck {
 }
 
 impl CrossCheck {
-    pub fn new(failure_count: usize) -> Self {
+    pub fn new() -> Self {
         Self {
             started_at: Instant::now(),
             interval_share: rand::random_range(0.5..1.0),
-            failure_count,
             leading_index: None,
             is_expedited: false,
         }
@@ -33,14 +30,15 @@ impl CrossCheck {
         }
     }
 
-    /// Returns the failure count if a check is due, and starts the next `interval`.
-    pub(crate) fn take_if_due(&mut self, interval: Duration) -> Option<usize> {
-        (self.started_at.elapsed() >= interval.mul_f64(self.interval_share)).then(|| {
+    /// Returns whether a check is due, and then starts the next `interval`.
+    pub(crate) fn take_if_due(&mut self, interval: Duration) -> bool {
+        let is_due = self.started_at.elapsed() >= interval.mul_f64(self.interval_share);
+        if is_due {
             *self = Self {
                 is_expedited: self.is_expedited,
-                ..Self::new(self.failure_count)
+                ..Self::new()
             };
-            self.failure_count
-        })
+        }
+        is_due
     }
 }

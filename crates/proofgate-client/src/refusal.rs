@@ -208,6 +208,8 @@ impl Session {
             notices,
             committee_changes: self.get_committees().get_changes_after(0).to_vec(),
         };
+        let verified = signed.verify(&self.get_committees());
+        verified.map_err(|error| Status::unavailable(error.to_string()))?;
         if let Err(error) = run_blocking(move || storage::replace_json(&path, &signed)).await {
             tracing::warn!(%error, "cannot save the signed refusal");
         }
@@ -225,6 +227,13 @@ impl Session {
         let notice =
             (call.await?).ok_or_else(|| Status::not_found(format!("{signer} has no refusal")))?;
         let statement = &notice.statement;
+        // The other signer may have left the committee before that round. An unenrolled key is denied this call.
+        if !matches!(
+            statement.refusal,
+            Refusal::RevokedBank { .. } | Refusal::UnknownBank { .. }
+        ) {
+            self.fetch_round_info(endpoint).await;
+        }
         let is_valid = notice.signer == signer
             && (statement.round, statement.bank, statement.subject) == scope
             && self.get_committees().verify_refusal(&notice).is_ok();

@@ -105,7 +105,7 @@ impl Session {
             live_sources: Default::default(),
             hedge_extension: Mutex::default(),
             download_rate: Mutex::default(),
-            cross_check: Mutex::new(CrossCheck::new(0)),
+            cross_check: Mutex::new(CrossCheck::new()),
             deadline: Mutex::default(),
             last_cause: Mutex::default(),
             observer: Mutex::default(),

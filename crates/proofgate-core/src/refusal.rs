@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use strum::{IntoStaticStr, VariantNames};
 
 use crate::{
-    BankId, CommitteeChain, Digest, Principal, PublicKey, Receipt, Signed, Statement, Violation,
+    BankId, CommitteeChain, Digest, Member, Principal, PublicKey, Receipt, Signed, Statement,
+    Violation,
 };
 
 /// The final answer to one submission.
@@ -183,21 +184,32 @@ impl CommitteeChain {
         })
     }
 
-    /// Checks that a coordinator signed `notice` that was a member when it could be asked for it: in the
-    /// named round or later. A notice that verifies once therefore verifies after any change of the committee.
-    pub fn verify_refusal(&self, notice: &Signed<RefusalNotice>) -> Result<(), Violation> {
-        let (signer, latest) = (notice.signer, self.get_latest());
-        let first_round = match notice.statement.refusal {
+    /// Returns `signer` if it was a member when it could be asked for `notice`: in the named round or later.
+    /// Once a chain has the committee of that round, no further change affects the result.
+    pub fn find_refusal_signer(
+        &self,
+        notice: &RefusalNotice,
+        signer: Principal,
+    ) -> Option<&Member> {
+        let first_round = match notice.refusal {
             // The round had not opened, and a successor may have taken it over.
             Refusal::WrongRound { expected, .. } => expected.saturating_sub(1),
-            _ => notice.statement.round,
+            // A revoked key learns of no change, and any committee can sign its revocation.
+            Refusal::RevokedBank { .. } => 0,
+            _ => notice.round,
         };
         let first_version = self.get_for_round(first_round).version;
-        let member = (self.list_committees().skip(first_version as usize))
+        (self.list_committees().skip(first_version as usize))
             .flat_map(|committee| &committee.members)
             .find(|member| Principal::from(member.id) == signer)
+    }
+
+    /// Checks that such a member signed `notice`.
+    pub fn verify_refusal(&self, notice: &Signed<RefusalNotice>) -> Result<(), Violation> {
+        let signer = notice.signer;
+        let member = (self.find_refusal_signer(&notice.statement, signer))
             .ok_or(Violation::UnknownSigner(signer))?;
-        if notice.statement.cluster_id != latest.cluster_id {
+        if notice.statement.cluster_id != self.get_latest().cluster_id {
             let domain = RefusalNotice::DOMAIN;
             return Err(Violation::WrongContext { signer, domain });
         }

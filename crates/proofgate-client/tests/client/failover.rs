@@ -330,9 +330,8 @@ async fn a_new_session_asks_a_second_coordinator_at_once() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the session keeps to the evicted coordinator")]
-async fn known_issue_new_session_stays_at_an_evicted_coordinator_if_the_next_is_down() {
-    start_at_evicted_coordinator(Fault::Failing(Status::unavailable("it is down")), 5).await;
+async fn a_new_session_asks_a_third_coordinator_if_the_second_is_down() {
+    start_at_evicted_coordinator(Fault::Failing(Status::unavailable("it is down")), 60).await;
 }
 
 async fn start_at_evicted_coordinator(second_fault: Fault, timeout_s: u64) {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use proofgate_client::{Bank, Error, ReceiptFile, read_refusal};
-use proofgate_core::{BankId, Digest, Refusal};
+use proofgate_core::{BankId, BankSigned, Digest, Header, Outcome, Refusal};
 use proofgate_model::ModelUpdate;
 use proofgate_transport::Status;
 
@@ -242,4 +242,42 @@ async fn a_bank_whose_model_expires_before_its_download_ends_joins_the_open_roun
         (round.get_number(), round.model.to_flat()),
         (2, vec![STEP; DIMENSION])
     );
+}
+
+#[tokio::test]
+async fn the_refusal_of_a_new_committees_first_round_is_not_signed_by_the_leaver() {
+    let cluster = Cluster::start(1).await;
+    let mut config = cluster.create_config(BankId(0).into());
+    config.timeouts.request = Duration::from_secs(3_600);
+    let bank = Bank::open(&config).unwrap();
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16]).await.unwrap();
+    let mut submission = prepared.load_submission().await.unwrap();
+    let header = Header {
+        round: 2,
+        ..prepared.get_header().clone()
+    };
+    let key = bank.get_session().get_identity().get_signing_key();
+    submission.header = BankSigned::sign(header.clone(), key).into();
+    // The first cross-check must not teach the bank the change.
+    crate::mock_cluster::wait_until(|| cluster.count_calls("GetRound") >= 2).await;
+    let stale_info = cluster.lock_service().get_round_info(0);
+    cluster.set_fault(0, Fault::Stale(Box::new(stale_info)));
+    {
+        let mut service = cluster.lock_service();
+        service.abort_round();
+        service.replace_coordinator(0, cluster.members[3].clone());
+        service.open_round();
+        service.abort_round();
+    }
+    let outcome = bank
+        .get_session()
+        .send(&submission, Default::default())
+        .await;
+    assert_eq!(
+        outcome.unwrap(),
+        Outcome::Refused(Refusal::Late { round: 2 })
+    );
+    let refusal = read_refusal(&bank.get_session().get_refusal_path(&header)).unwrap();
+    refusal.verify(&cluster.lock_service().committees).unwrap();
 }

@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 use super::{
     enrollment::{has_former_key, is_enrolled},
     header_queue::HeaderQueue,
+    refusal_relay::sign_refusal,
 };
 use crate::{
     failpoint,
@@ -181,16 +182,7 @@ async fn handle_sign_refusal(
         let is_id_free = !state.roster.banks.contains_key(&id.bank);
         find_refusal().filter(|it| is_id_free && matches!(it, Refusal::UnknownBank { .. }))
     };
-    drop(state);
-    Ok(refusal.map(|refusal| {
-        intake.node.sign(RefusalNotice {
-            cluster_id: intake.node.consortium.cluster_id,
-            round,
-            bank: id.bank,
-            subject: id.digest,
-            refusal,
-        })
-    }))
+    Ok(refusal.and_then(|refusal| sign_refusal(&intake.node, &state, &header.statement, refusal)))
 }
 
 /// Checks whether to log a header that the log lacks. A commitment that is longer than the round's is refused
@@ -283,9 +275,9 @@ impl Intake {
         }: Submit,
         id: SubmissionId,
     ) -> Result<Result<(), Refusal>, Status> {
+        let received_at = Instant::now();
         let queued = self.headers.enqueue_header().await;
         let term = self.replica.get_term();
-        let _timer = self.node.monitor.metrics.time_header();
         let round = header.statement.round;
         trace_stage("received", round, [id.bank]);
         if let Err(refusal) = check_signers(&header, commitment.as_deref(), peer) {
@@ -305,6 +297,9 @@ impl Intake {
         }
         let logged = self.log_command(is_logged, command).await?;
         failpoint::trigger("header_logged");
+        if logged.is_ok() {
+            (self.node.monitor.metrics).record_header(received_at.elapsed());
+        }
         // The wait for an election is no overload, and has extended the deadline already.
         if self.replica.get_term() == term {
             let timeouts = self.leader_connection.get_state().view.get_timeouts();

@@ -47,16 +47,30 @@ async fn relay_refusal(
         return Ok(None);
     }
     relay.replica.catch_up().await?;
-    let refusal = find_refusal(&relay.replica.applied.read(), header);
-    Ok(refusal.map(|refusal| {
-        node.sign(RefusalNotice {
-            cluster_id: node.consortium.cluster_id,
-            round: header.statement.round,
-            bank,
-            subject: header.statement.compute_id().digest,
-            refusal,
-        })
-    }))
+    let state = relay.replica.applied.read();
+    let refusal = find_refusal(&state, header);
+    Ok(refusal.and_then(|refusal| sign_refusal(node, &state, &header.statement, refusal)))
+}
+
+/// Signs nothing for a round after this coordinator's membership. A bank that has yet to learn of the change
+/// would save a notice that no longer verifies once it has.
+pub(super) fn sign_refusal(
+    node: &Node,
+    state: &ClusterState,
+    header: &Header,
+    refusal: Refusal,
+) -> Option<Signed<RefusalNotice>> {
+    let notice = RefusalNotice {
+        cluster_id: node.consortium.cluster_id,
+        round: header.round,
+        bank: header.bank,
+        subject: header.compute_id().digest,
+        refusal,
+    };
+    state
+        .committees
+        .find_refusal_signer(&notice, node.principal)?;
+    Some(node.sign(notice))
 }
 
 /// The caller is not the bank, so only a refusal counts that the caller cannot influence: one in the log, or

@@ -179,8 +179,9 @@ impl OpenUpload {
             self.upload.is_restart,
         )
         .await;
+        let is_new = !receiver.is_durable();
         let completion = (ingest.transfers.find_completion(self.id))
-            .filter(|_| self.origin == Origin::Bank && receiver.is_durable());
+            .filter(|_| self.origin == Origin::Bank && !is_new);
         if let Some(completion) = completion {
             // This reads nothing, and tells the bank to send nothing.
             _ = receiver.receive(chunks, &self.transfer).await;
@@ -219,7 +220,11 @@ impl OpenUpload {
                 return Err(self.report_mismatch(&bodies, mismatch.0).await);
             }
         };
+        let received_at = Instant::now();
         if self.origin == Origin::Bank {
+            if is_new {
+                (ingest.node.monitor.metrics).record_upload(bodies.get_body_length());
+            }
             (ingest.transfers).record_completion(self.id.bank, header.statement.round);
             (ingest.unreachable_nodes).record_upload(
                 &self.upload,
@@ -230,12 +235,6 @@ impl OpenUpload {
         // A whole body is stored even if its sender disconnects.
         let upload = self.clone();
         let finish = async move {
-            let ingest = &self.ingest;
-            let _timer = ingest
-                .node
-                .monitor
-                .metrics
-                .time_store(bodies.get_body_length());
             // The commit is never cancelled, but its failure cancels the copies, which may wait for it.
             let mut store = pin!(async {
                 if !is_small {
@@ -249,7 +248,11 @@ impl OpenUpload {
             };
             match self.origin {
                 Origin::Node => Ok(self.report_copy(&bodies).await),
-                Origin::Bank => self.log_body(bodies, copies, header_logged.clone()).await,
+                Origin::Bank => {
+                    let status = self.log_body(bodies, copies, header_logged.clone()).await?;
+                    (self.ingest.node.monitor.metrics).record_store(received_at.elapsed());
+                    Ok(status)
+                }
             }
         };
         let task = tokio::spawn(RequestPermit::get_current().attach_to(finish));

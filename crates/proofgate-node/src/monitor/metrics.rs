@@ -1,6 +1,6 @@
 //! The counters and histograms of one node's own work.
 
-use std::time::Instant;
+use std::time::Duration;
 
 use prometheus_client::{
     metrics::{
@@ -49,22 +49,22 @@ impl Metrics {
         );
         registry.register(
             "header_seconds",
-            "Time to log a header",
+            "Time from the arrival of a header until it is logged",
             self.header_seconds.clone(),
         );
         registry.register(
             "upload_bytes",
-            "Bytes of the bodies that banks uploaded",
+            "Bytes of the whole bodies that banks uploaded to this node, without copies",
             self.upload_bytes.clone(),
         );
         registry.register(
             "store_seconds",
-            "Time to make a received body durable on all of its holders",
+            "Time from the last byte of a bank's body until all of its holders are logged",
             self.store_seconds.clone(),
         );
         registry.register(
             "proofs",
-            "Proofs that this verifier checked",
+            "Proofs that this node checked",
             self.proofs.clone(),
         );
         registry.register(
@@ -93,32 +93,23 @@ impl Metrics {
         }
     }
 
-    pub fn time_header(&self) -> Timer {
-        Timer::start(&self.header_seconds)
+    pub fn record_header(&self, duration: Duration) {
+        self.header_seconds.observe(duration.as_secs_f64());
     }
 
-    pub fn time_store(&self, byte_count: usize) -> Timer {
+    pub fn record_upload(&self, byte_count: usize) {
         self.upload_bytes.inc_by(byte_count as u64);
-        Timer::start(&self.store_seconds)
     }
 
-    pub fn time_verification(&self, proof_count: usize) -> Timer {
-        self.proofs.inc_by(proof_count as u64);
-        Timer::start(&self.verification_seconds)
+    pub fn record_store(&self, duration: Duration) {
+        self.store_seconds.observe(duration.as_secs_f64());
     }
-}
 
-/// Records its own lifetime in a histogram.
-pub(crate) struct Timer(Histogram, Instant);
-
-impl Timer {
-    fn start(histogram: &Histogram) -> Self {
-        Self(histogram.clone(), Instant::now())
-    }
-}
-
-impl Drop for Timer {
-    fn drop(&mut self) {
-        self.0.observe(self.1.elapsed().as_secs_f64());
+    pub fn record_verification(&self, proof_count: usize, duration: Duration) {
+        // An empty batch only prepares the round's generators.
+        if proof_count > 0 {
+            self.proofs.inc_by(proof_count as u64);
+            self.verification_seconds.observe(duration.as_secs_f64());
+        }
     }
 }

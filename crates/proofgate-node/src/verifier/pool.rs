@@ -9,7 +9,7 @@ use proofgate_core::{
 use proofgate_transport::Status;
 use tokio::{
     sync::{Notify, RwLock, RwLockWriteGuard},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use super::{
@@ -103,7 +103,7 @@ async fn verify_requests(
         lengths.push(own.len());
         proofs.append(own);
     }
-    let _timer = node.monitor.metrics.time_verification(proofs.len());
+    let started_at = Instant::now();
     let timeout = compute_hang_timeout(latest.context.parameters.get_dimension());
     let batch = ProofBatch {
         announcement: latest.announcement,
@@ -123,6 +123,8 @@ async fn verify_requests(
             return std::future::pending().await;
         }
     };
+    let proof_count = results.as_slice().iter().flatten().count();
+    (node.monitor.metrics).record_verification(proof_count, started_at.elapsed());
     let split = |length| results.by_ref().take(length).collect();
     Ok(Arc::new(lengths.into_iter().map(split).collect()))
 }

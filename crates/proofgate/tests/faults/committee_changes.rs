@@ -385,3 +385,49 @@ async fn silent_member_is_replaced_although_many_blobs_are_lost() {
     (cluster.operate(Operation::ReplaceCoordinator { old, new })).await;
     crate::eviction::wait_for_voters(&cluster, &members).await;
 }
+
+/// The bank knows only the founders, and the leaver still answers, since the newcomer does not vote yet.
+#[tokio::test]
+async fn refusal_in_the_rollback_that_a_new_committee_starts_with_verifies() {
+    use proofgate_core::{BankSigned, Header, Outcome};
+
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    let leaver = cluster.list_leader_first().await[3];
+    let (newcomer, new) = cluster.add_coordinator();
+    cluster.arm_failpoint(newcomer, "request_vote", "fail");
+    cluster.start_nodes(&[newcomer]);
+    let old = CoordinatorId(leaver.id);
+    cluster
+        .operate(Operation::ReplaceCoordinator { old, new })
+        .await;
+    (cluster.wait_for_status(leaver, "the newcomer", |status| {
+        status.newcomer.is_some_and(|it| it.has_caught_up)
+    }))
+    .await;
+    let rollback = cluster.operator.roll_back(1, None);
+    run_with_timeout("the rollback", rollback).await.unwrap();
+    (cluster.wait_for_status(leaver, "the certificate of the rollback", |status| {
+        status.rounds[0].round == 3 && status.rounds[0].model_hash.is_some()
+    }))
+    .await;
+
+    let (mut proven, session) = (round.prove_update(7, 0), cluster.get_session(7));
+    let header = Header {
+        round: 3,
+        ..proven.submission.header.statement.clone()
+    };
+    let mut commitment = proven.submission.commitment.statement.clone();
+    commitment.round = 3;
+    let key = session.get_identity().get_signing_key();
+    proven.submission.header = BankSigned::sign(header.clone(), key).into();
+    proven.submission.commitment = BankSigned::sign(commitment, key).into();
+    let options = crate::support::choose_coordinator(leaver);
+    let outcome = round.send_submission(&proven, options).await;
+    assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
+    let refusal = proofgate_client::read_refusal(&session.get_refusal_path(&header)).unwrap();
+    session.follow_committee().await.unwrap();
+    assert_eq!(session.get_committees().get_latest().first_round, 3);
+    refusal.verify(&session.get_committees()).unwrap();
+}
