@@ -1,10 +1,10 @@
 //! The leader's view of the cluster, which every node receives with its heartbeats.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use proofgate_core::{
     Announcement, BlobRef, Committee, Endorsed, MIN_VERDICT_SITES, NodeRegistry, Principal,
-    closing::RoundWait,
+    closing::{RoundWait, is_node_unknown},
     state::Holder,
     timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
 };
@@ -104,6 +104,16 @@ impl View {
             .find(|ingest| ingest.endpoint.principal == node)
     }
 
+    /// Returns whether `node` is up, or `None` while a new leader has yet to hear from it.
+    pub(crate) fn find_liveness(&self, node: Principal) -> Option<bool> {
+        let verifier = self.verifiers.iter().find(|(other, _)| *other == node);
+        let silent_ms = (self.find_ingest(node).map(|it| it.silent_ms)).or(verifier.map(|it| it.1));
+        let leader_uptime = Duration::from_millis(self.leader_uptime_ms);
+        let is_unknown = is_node_unknown(silent_ms.map(Duration::from_millis), leader_uptime);
+        let is_up = silent_ms.is_some_and(is_up);
+        (is_up || !is_unknown).then_some(is_up)
+    }
+
     /// Returns whether `coordinator` is up, and its current disk votes and stores the leader's entries.
     pub(crate) fn is_voting(&self, coordinator: Principal) -> bool {
         self.find_live_ingest(coordinator).is_some_and(|ingest| {
@@ -120,6 +130,13 @@ impl View {
     pub(crate) fn has_majority(&self) -> bool {
         let live = (self.coordinators.iter()).filter_map(|it| self.find_live_ingest(it.principal));
         live.count() >= Committee::compute_majority(self.coordinators.len())
+    }
+
+    /// Returns whether too many members are known to be down for that.
+    pub(crate) fn lacks_majority(&self) -> bool {
+        let members = self.coordinators.iter();
+        let down = members.filter(|it| self.find_liveness(it.principal) == Some(false));
+        down.count() >= self.get_copy_count()
     }
 
     /// Returns whether `nodes` can hold the copies of a body, which must be at two sites.

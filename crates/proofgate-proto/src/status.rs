@@ -180,7 +180,7 @@ pub struct NodeStatus {
     pub is_ingest: bool,
     /// The number of uploads and replica writes in progress.
     pub upload_count: u32,
-    /// Whether `is_up` says nothing, because only a leader hears from this node, and none answers.
+    /// Whether `is_up` says nothing, because no leader answers, or a new one has yet to hear from this node.
     pub is_unknown: bool,
     /// Its site, if it is registered.
     pub site: Option<SiteId>,

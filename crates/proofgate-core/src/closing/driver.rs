@@ -40,7 +40,10 @@ pub struct RoundDriver {
     are_bodies_evaluated: bool,
     /// The phase, the pending count and the uploaded bytes: one changes when a closed round advances.
     progress: Option<(Phase, u32, u64)>,
+    /// The time without progress while the service was available.
     stall_time: Duration,
+    /// The time without progress while it was not. No bank is charged with it.
+    service_stall_time: Duration,
     /// Whether the coordinators were overloaded or late during the latest tick.
     is_service_slow: bool,
     has_reported_extension: bool,
@@ -87,6 +90,7 @@ impl RoundDriver {
             are_bodies_evaluated: false,
             progress: None,
             stall_time: Duration::ZERO,
+            service_stall_time: Duration::ZERO,
             is_service_slow: false,
             has_reported_extension: false,
             verified: BTreeSet::new(),
@@ -233,7 +237,7 @@ impl RoundDriver {
                     .push(RoundAlarm::DeadlineExtended { extension_ms });
             }
             if !interval.is_outage {
-                self.stall_time = Duration::ZERO;
+                self.service_stall_time = Duration::ZERO;
                 return;
             }
         }
@@ -247,14 +251,19 @@ impl RoundDriver {
             received_bytes.fold(0, u64::wrapping_add),
         ));
         if progress != self.progress {
-            (self.progress, self.stall_time) = (progress, Duration::ZERO);
+            self.progress = progress;
+            (self.stall_time, self.service_stall_time) = (Duration::ZERO, Duration::ZERO);
         }
-        self.stall_time += interval.elapsed;
-        let model_length = round.announcement.statement.base.model.length;
-        if self.stall_time >= compute_stall_timeout(model_length) {
-            self.stall_time = Duration::ZERO;
-            let wait = self.waits.first().cloned().unwrap_or(RoundWait::Leader);
-            self.alarms.push(RoundAlarm::Stalled { wait });
+        let wait = self.waits.first().filter(|_| !interval.is_outage);
+        let wait = wait.unwrap_or(&RoundWait::Leader);
+        let time = match wait {
+            RoundWait::Leader | RoundWait::Service { .. } => &mut self.service_stall_time,
+            _ => &mut self.stall_time,
+        };
+        *time += interval.elapsed;
+        if *time >= compute_stall_timeout(round.announcement.statement.base.model.length) {
+            *time = Duration::ZERO;
+            self.alarms.push(RoundAlarm::Stalled { wait: wait.clone() });
         }
     }
 

@@ -73,6 +73,13 @@ pub struct UploadProgress {
     pub idle_ms: u32,
 }
 
+/// Returns whether a leader that took over `leader_uptime` ago has yet to learn if a node is up. `silence` is
+/// `None` for a node that it does not list. One that was down at the takeover stays down.
+pub fn is_node_unknown(silence: Option<Duration>, leader_uptime: Duration) -> bool {
+    let inherited_silence = silence.unwrap_or(leader_uptime).checked_sub(leader_uptime);
+    leader_uptime < NODE_LOST_TIMEOUT && inherited_silence.is_some_and(|it| it < NODE_DOWN_TIMEOUT)
+}
+
 impl ClusterHealth {
     /// Returns the time since the latest heartbeat of `node`.
     pub fn get_silence(&self, node: Principal) -> Duration {
@@ -116,7 +123,9 @@ impl ClusterHealth {
     /// Lists the nodes that are silent, overloaded or backlogged.
     pub(super) fn list_impaired_nodes(&self) -> impl Iterator<Item = Principal> {
         let is_impaired = |health: &&NodeHealth| {
-            health.is_overloaded || health.is_backlogged || self.is_suspect(health.node)
+            let is_silent = self.is_suspect(health.node)
+                && !is_node_unknown(Some(health.silence), self.unlisted_silence);
+            health.is_overloaded || health.is_backlogged || is_silent
         };
         self.nodes
             .iter()

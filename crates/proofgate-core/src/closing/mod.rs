@@ -21,6 +21,6 @@ pub use deadline::FlushReply;
 pub use driver::{DriverAction, DriverEvent, RoundDriver};
 pub use fold_weights::{ClassSum, FoldWeights, WeightCorrection};
 pub use folding::{FoldAction, FoldError, FoldInputs, FoldPlan, FoldScheduler};
-pub use health::{BankPoll, ClusterHealth, NodeHealth, UploadProgress};
+pub use health::{BankPoll, ClusterHealth, NodeHealth, UploadProgress, is_node_unknown};
 pub use round_pacer::{MAX_ROUND_BURST, RoundPacer};
 pub use waits::{RoundAlarm, RoundWait, find_opening_stall};

@@ -310,3 +310,40 @@ fn known_issue_round_stays_open_for_the_whole_of_an_overload() {
         "known issue: a round closes while its coordinators are overloaded"
     );
 }
+
+#[test]
+fn no_bank_is_charged_with_the_stall_of_an_outage() {
+    for set_outage in [set_majority_down, set_commits_failing, set_storage_down] {
+        let mut scenario = start_round();
+        let submission = scenario.0.prepare_valid(2);
+        scenario.0.submit(&submission);
+        let is_refused = |round: &Round| round.ledger.get_pending_count() == 0;
+        run_outage(&mut scenario, set_outage, 20_400..39_000, is_refused);
+        let mut messages = scenario.1.alarms.iter().map(ToString::to_string);
+        assert_eq!(messages.find(|message| message.contains("bank")), None);
+    }
+}
+
+#[test]
+fn new_leader_names_a_silent_node_only_once_it_has_had_time_to_call() {
+    let suspect = Timeouts::from_round_trip_ms(0).node_suspect;
+    let [unheard, dead] = [1, 2].map(get_ingest);
+    for (uptime, expected) in [
+        (NODE_DOWN_TIMEOUT, vec![dead]),
+        (NODE_LOST_TIMEOUT, vec![unheard, dead]),
+    ] {
+        let (mut cluster, mut leader) = start_round();
+        let submission = cluster.prepare_valid(2);
+        cluster.submit(&submission);
+        leader.run_for(&mut cluster, DEADLINE_MS);
+        (
+            leader.health.unlisted_silence,
+            leader.health.can_store_bodies,
+        ) = (uptime, false);
+        leader.get_node(unheard).silence = uptime + suspect;
+        leader.get_node(dead).silence = uptime + NODE_DOWN_TIMEOUT;
+        leader.run_for(&mut cluster, 500);
+        let expected = RoundWait::Service { nodes: expected };
+        assert_eq!(leader.driver.get_waits().last(), Some(&expected));
+    }
+}

@@ -16,7 +16,6 @@ use crate::{
     monitor::{ALARM_DURATION, ClusterSource},
     node::Node,
     raft::{AppliedState, Replica},
-    view::is_up,
 };
 
 pub(super) struct StatusReporter {
@@ -61,7 +60,7 @@ impl ClusterSource for StatusReporter {
             leader: leader.filter(|_| has_leader),
             term,
             applied_index: self.applied.get_index(),
-            lacks_majority: has_leader && !view.has_majority(),
+            lacks_majority: has_leader && view.lacks_majority(),
             is_ready: has_leader
                 && view.has_majority()
                 && view.can_sign(self.node.principal)
@@ -146,26 +145,25 @@ impl StatusReporter {
         let describe_node = |node: Principal| {
             let member = (committee.members.iter()).find(|member| node == member.id.into());
             let ingest = view.find_ingest(node);
-            let verifier = view.verifiers.iter().find(|(other, _)| *other == node);
-            let silent_ms = (ingest.map(|ingest| ingest.silent_ms)).or(verifier.map(|one| one.1));
             let is_stuck_voter = ingest.is_some_and(|ingest| {
                 ingest.is_log_stuck && ingest.raft_id.is_some_and(|id| view.voters.contains(&id))
             });
-            let is_reachable = match has_leader {
-                true => silent_ms.is_some_and(is_up) && !is_stuck_voter,
-                false => self.history.is_reachable(node),
+            let liveness = match has_leader {
+                true if is_stuck_voter => Some(false),
+                _ if node == self.node.principal => Some(true),
+                true => view.find_liveness(node),
+                false => (node.role == Role::Coordinator).then(|| self.history.is_reachable(node)),
             };
             NodeStatus {
                 node,
                 address: (member.map(|member| member.address.clone()))
                     .or(ingest.map(|ingest| ingest.endpoint.address.clone())),
-                is_up: is_reachable
-                    || (node == self.node.principal && !(has_leader && is_stuck_voter)),
+                is_up: liveness == Some(true),
                 is_drained: exclusions.drained_nodes.contains(&node),
                 is_ingest: node.role != Role::Verifier,
                 upload_count: (view.find_live_ingest(node).filter(|_| has_leader))
                     .map_or(0, |ingest| ingest.upload_count),
-                is_unknown: !has_leader && node.role != Role::Coordinator,
+                is_unknown: liveness.is_none(),
                 site: state.registry.get_site(node),
             }
         };

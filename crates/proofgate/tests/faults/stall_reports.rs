@@ -32,6 +32,35 @@ async fn coordinators_that_start_without_a_majority_raise_an_alarm() {
     (cluster.wait_for_status(members[0], "no_leader", has_alarm)).await;
 }
 
+/// The verifier is paused, so it stands for one whose first heartbeat is still on its way.
+#[tokio::test]
+async fn new_leader_lists_a_node_as_unknown_before_it_lists_it_as_down() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let (members, verifier) = (
+        cluster.list_coordinators(),
+        cluster.nodes.list_nodes(Role::Verifier)[0],
+    );
+    cluster.kill_nodes(&members);
+    cluster.nodes.pause_node(verifier);
+    cluster.start_nodes(&members);
+    let is_unknown = |status: &ClusterStatus| {
+        (status.nodes.iter()).all(|it| it.is_up || it.is_unknown || status.leader.is_none())
+    };
+    let has_leader = |status: &ClusterStatus| {
+        let is_correct = is_unknown(status) && !status.lacks_majority;
+        assert!(is_correct, "{status:?}");
+        status.leader.is_some()
+    };
+    cluster
+        .wait_for_status(members[0], "a leader", has_leader)
+        .await;
+    let expected = format!("Down: {verifier}.");
+    let is_down = |status: &_| Health::from_cluster(status).problems.contains(&expected);
+    cluster
+        .wait_for_status(members[0], &expected, is_down)
+        .await;
+}
+
 #[tokio::test]
 async fn two_of_four_seats_are_a_stall_although_raft_has_a_leader() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;

@@ -17,7 +17,7 @@ async fn start_monitored_cluster() -> (TestCluster, Principal) {
         TestCluster::create(1, 0, create_long_settings()),
         parse_principal("verifier-1"),
     );
-    cluster.issue_certificate(&cluster.get_node_shell(verifier), verifier, "2d");
+    cluster.issue_certificate(&cluster.get_node_shell(verifier), verifier, "15m");
     let private = cluster
         .get_directory()
         .get_node(parse_principal("coordinator-2"));
@@ -71,6 +71,44 @@ async fn metrics_and_health_checks_follow_the_cluster() {
     assert_contains(
         &all_metrics,
         "proofgate_outcomes_total{outcome=\"accepted\"} 1\n",
+    );
+    // One bank has sent one header and one body, which has two holders.
+    let sum_series = |name: &str| -> f64 {
+        let roles = [Role::Coordinator, Role::Ingest, Role::Verifier];
+        let nodes = roles.into_iter().flat_map(|role| cluster.list_nodes(role));
+        let text = String::from_iter(
+            nodes.map(|node| fetch_path(cluster.get_monitor_address(node), "/metrics")),
+        );
+        let prefix = format!("proofgate_{name} ");
+        (text
+            .lines()
+            .filter_map(|line| line.strip_prefix(&prefix)?.parse::<f64>().ok()))
+        .sum()
+    };
+    wait_until("the body is logged", async || {
+        sum_series("store_seconds_count") > 0.0
+    })
+    .await;
+    let info = cluster
+        .open_bank(BankId(1))
+        .unwrap()
+        .get_session()
+        .get_round()
+        .await
+        .unwrap();
+    let context = info
+        .current
+        .unwrap()
+        .announcement
+        .statement
+        .to_context()
+        .unwrap();
+    let body_length = proofgate_core::Body::get_length(&context.parameters);
+    assert_eq!(sum_series("upload_bytes_total"), body_length as f64);
+    assert_eq!(sum_series("store_seconds_count"), 1.0);
+    assert_eq!(
+        sum_series("verification_seconds_count"),
+        sum_series("proofs_total")
     );
     assert_contains(
         &cluster.operator_shell.run_script("proofgate status"),

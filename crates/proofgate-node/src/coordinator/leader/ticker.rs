@@ -15,7 +15,7 @@ use proofgate_core::{
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Leader;
-use crate::{failpoint, rpc::FlushHeaders, view::is_up};
+use crate::{failpoint, rpc::FlushHeaders};
 
 /// A wait goes to every node with every view.
 const MAX_LATE_VERIFIER_COUNT: usize = 8;
@@ -137,10 +137,7 @@ impl Leader {
     /// Lists the verifiers that should run and are silent, also if only an earlier leader has heard from them.
     fn list_down_verifiers(&self) -> Vec<Principal> {
         let view = self.build_view();
-        let is_down = |node: Principal| {
-            let heard = view.verifiers.iter().find(|(other, _)| *other == node);
-            !is_up(heard.map_or(view.leader_uptime_ms, |&(_, silent_ms)| silent_ms))
-        };
+        let is_down = |node| view.find_liveness(node) == Some(false);
         let roster = self.coordinator.applied.read().roster.clone();
         let is_due = |node: &Principal| {
             node.role == Role::Verifier
