@@ -394,7 +394,7 @@ fn train_beside_idle_banks(
     idle_norm: f32,
 ) -> TrainingPlan {
     let mut training = Training::new(settings, create_model(&[[0.0, 1.0]]));
-    (training.min_participants, training.has_weights) = (bank_count / 2, true);
+    (training.min_participants, training.has_weights) = (5, true);
     for _ in 0..45 {
         let [mean, variance] = read_channels(&training.model)[0];
         let trained = ModelUpdate {
