@@ -12,4 +12,8 @@
 
 ## Beside a corrupt trained file
 
-Found by a model tester, and **open**, without a test. A start checks a frozen file that was set aside against one arbitrary version. If that version's trained file is corrupt, the frozen file stays set aside. An export from the only survivor then had no model, after 3 of 14 starts; before the fix, after 7 of 7.
+Found by a model tester. A start checked a frozen file that was set aside against one arbitrary version. If that version's trained file was corrupt, the frozen file stayed set aside. An export from the only survivor then had no model, after 3 of 14 starts.
+
+- **Rejected.** Trying every version, which hashes a really corrupt frozen file once per retained model again.
+- **Fix.** A frozen file's name is its BLAKE3 hash, so a start checks it by itself, once.
+- **Test.** `start_recovers_a_frozen_file_beside_corrupt_trained_files`.

@@ -7,10 +7,11 @@
 - **Test.** `corruption::retained_proof_that_every_coordinator_has_misread_is_served_again`.
 - **Cost.** One read per pass for each discarded proof that no node has.
 
-## Open
+## At the end of a round
 
-At the end of a round, a node copies each proof out of its body unchecked, and deletes the bodies. If its reads are wrong at that time, its copy is lost. The next start finds that, and fetches a peer's.
-A proof is lost for good only if every coordinator holds it within a body, and all misread it then. Models, receipts and the other audit data are not affected.
+A node copied each proof out of its body unchecked, and deleted the bodies. If every holder misread a proof then, it was lost. A record whose header was misread, or that an earlier wrong read had discarded, was skipped without an alarm.
 
-- **Not tried.** Checking each copy, and keeping the bodies if one fails. A really corrupt body would then keep the round's masked updates on a file system that cannot free a range.
-- **Test.** `known_issue_wrong_read_at_the_end_of_a_round_loses_a_proof`.
+- **Fix.** The copy is checked against the header's digests, and the header against the index. A mismatch takes the path of a read error: an alarm, a peer's copy if the node is a coordinator, and another read after each round. The file stays until every proof has a copy or the round expires.
+- **Rejected.** Passing the round's parameters to the store, for `open_proof`. An ingest node that restarts after the round does not have them. `Header::matches_proof` finds the end of the commitment by its digest instead.
+- **Cost.** One hash per retained proof. The masked updates in a kept file are erased first; on a file system that cannot free a range they stay until the round expires.
+- **Test.** `wrong_read_at_the_end_of_a_round_loses_no_proof`.

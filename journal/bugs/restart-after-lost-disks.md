@@ -17,8 +17,17 @@ A second model tester found two regressions of these fixes. A new disk refused t
 
 A model reviewer saw both tests fail without those two fixes. It also checked whether the wait for an absent member can block a rollback for good. With one lost member it cannot, since evicting that member ends the wait (`eviction_of_the_lost_holder_of_the_last_round_allows_a_rollback`). If two are lost for good, training continues in a new cluster.
 
-## Open
+## A restart dropped a round silently
 
-The wait for an absent member covers only the last two certificates, or one with `retained_rounds = 1`, and counts aborts. A model tester showed the loss on real processes: of three coordinators, one misses a round, one loses its disk during the next, and the third is absent. The restart succeeds. The model is recovered once the third returns, but the receipts and the audit data are not (`known_issue_restart_drops_an_earlier_round_that_an_absent_member_holds`).
+The wait for an absent member covered only the last two certificates, or one with `retained_rounds = 1`, and counted aborts. A model tester showed the loss on real processes: of three coordinators, one misses a round, one loses its disk during the next, and the third is absent. The restart succeeded without the receipts and the audit data. With no member absent there was no check at all, although a volume that is merely not mounted looks like a lost one, and its log is set aside after the restart.
 
-Checking the last `retained_rounds` publications in `check_last_rounds` would probably close it. That change was never run: the bug was shown too late for a review, and earlier changes of the restart had regressions.
+| Option | Result |
+|---|---|
+| Check the last `retained_rounds` publications | Not run. It takes an expired round for a lost one once that setting has been raised, which was the earlier regression |
+| Refuse whenever absent and logless members are a majority | Not run. It is safe, but refuses the documented restart of every cluster of three that has lost two disks, even if the survivor has everything. Operators would learn to pass the option always, and it cannot say what is lost. It also counts a partly refilled log as a witness |
+| **Compare the restored state with the certificates** | Chosen. It counts no members |
+
+The chain of certificates is complete at that point: a majority has reported its signers' records, and a gap has already failed the command. A log that has opened round N has had all of the earlier rounds, so what it lacks of them had expired. Every published round from N on must therefore be in the restored state, and so must an earlier one of which a log holds receipts. Otherwise the command names the rounds and fails, whoever is absent, until `--accept-lost-rounds` is given.
+
+- **Tests.** `restart_keeps_an_earlier_round_that_only_an_absent_member_holds`, and three tests whose restart used to drop rounds without a word. `restart_needs_no_absent_member_for_an_expired_round` passes unchanged.
+- **Cost.** The members stay suspended between the refusal and the repetition. If the cluster opens no round after an accepted loss, the next eviction names the same rounds again.

@@ -20,6 +20,7 @@ pub mod pacing;
 pub mod placement;
 pub mod protobuf;
 mod receipt;
+pub mod recovery;
 mod refusal;
 mod registry;
 pub mod responsiveness;

@@ -78,6 +78,9 @@ enum OperatorCommand {
         /// Go on if the command says that the members may lack a confirmed order. The cluster is then paused
         #[arg(long)]
         accept_lost_orders: bool,
+        /// Go on if the command says that it would drop the receipts and the audit data of a published round
+        #[arg(long)]
+        accept_lost_rounds: bool,
     },
     /// Add a coordinator between two rounds, once it has caught up. It takes the seat of an evicted one, if there is one
     AddCoordinator {
@@ -263,6 +266,7 @@ impl OperatorOptions {
                 coordinator,
                 non_member,
                 accept_lost_orders,
+                accept_lost_rounds,
             } => {
                 // The evicted coordinator may lead, and ignore orders.
                 let restate = tokio::time::timeout(RESTATE_TIMEOUT, operator.restate_version_1());
@@ -274,6 +278,7 @@ impl OperatorOptions {
                 let options = proofgate_client::EvictionOptions {
                     allows_non_member: non_member,
                     accepts_lost_orders: accept_lost_orders,
+                    accepts_lost_rounds: accept_lost_rounds,
                 };
                 let settled = operator.run_eviction(coordinator, options).await?;
                 if let Some(certificate) = settled {

@@ -3,6 +3,7 @@
 use std::{future::pending, time::SystemTime};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+pub use proofgate_core::eviction::EvictionOptions;
 use proofgate_core::{
     Certificate, CoordinatorId, Member, Registration,
     eviction::{Driver, DriverKeys, Request, Response, Step},
@@ -20,15 +21,6 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Operator;
 use crate::Error;
-
-/// What an eviction accepts that it otherwise refuses.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct EvictionOptions {
-    /// The coordinator may be one that has never been in the committee.
-    pub allows_non_member: bool,
-    /// The members may lack a confirmed order. The cluster is then paused.
-    pub accepts_lost_orders: bool,
-}
 
 impl Operator {
     /// Revokes `evicted` and its site, whatever it does, and restarts the cluster without it. The
@@ -67,9 +59,7 @@ impl Operator {
             nonce: rand::random(),
         };
         let (consortium, committees) = (self.0.0.consortium.clone(), self.0.get_committees());
-        let mut driver = Driver::new(consortium, &committees, keys, evicted)
-            .allow_non_member(options.allows_non_member)
-            .accept_lost_orders(options.accepts_lost_orders);
+        let mut driver = Driver::new(consortium, &committees, keys, evicted, options);
         let (start, mut calls, mut failure) = (Instant::now(), FuturesUnordered::new(), None);
         loop {
             let step = driver.advance(start.elapsed());
@@ -85,6 +75,11 @@ impl Operator {
                     if driver.must_pause() {
                         tracing::warn!(
                             "the cluster is paused, and may lack confirmed orders; repeat those that `proofgate operator log` lacks, and then run `proofgate operator resume`"
+                        );
+                    }
+                    for round in driver.get_lost_rounds() {
+                        tracing::warn!(
+                            "the receipts and the audit data of round {round} are dropped"
                         );
                     }
                     return Ok(certificate);

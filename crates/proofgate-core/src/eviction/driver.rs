@@ -6,15 +6,12 @@ use bytes::Bytes;
 use ed25519_dalek::SigningKey;
 use itertools::Itertools;
 
-use super::{MemberState, Request, Response};
+use super::{EvictionError, MemberState, Request, Response};
 use crate::{
     AbortReason, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest,
     Endorsed, Member, Principal, Signed, Statement, encoding,
-    signer::{Denial, Eviction, Report, Resolution, SealProgress, Settlement, Tally},
-    state::{
-        ClusterState, Operation, OperationError, Order, ReceiptBatch, Restart, RestartOrder,
-        Transcript,
-    },
+    signer::{Eviction, Report, Resolution, SealProgress, Settlement, Tally},
+    state::{ClusterState, Operation, Order, ReceiptBatch, Restart, RestartOrder, Transcript},
     timeouts::{EVICTION_ABSENCE_TIMEOUT, EVICTION_POLL_INTERVAL, compute_finish_timeout},
 };
 
@@ -42,61 +39,17 @@ pub enum Step {
     Done(Option<Certificate>),
 }
 
-/// Why an attempt has failed.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages document the variants")]
-pub enum EvictionError {
-    #[error("the cluster has pinned no operator's key; run `proofgate operator upgrade` first")]
-    AwaitsUpgrade,
-    #[error("coordinator {0} is not in the committee; to evict it all the same, pass --non-member")]
-    NeverAMember(CoordinatorId),
-    #[error(
-        "coordinator {evicted} has been replaced by coordinator {member} at the same site; if that site is hacked, evict coordinator {member}. To evict only the replaced one, pass --non-member"
-    )]
-    Replaced {
-        evicted: CoordinatorId,
-        member: CoordinatorId,
-    },
-    #[error(transparent)]
-    Refused(#[from] OperationError),
-    #[error(
-        "the members hold two conflicting orders, and either may have succeeded{}",
-        describe_absence(absent)
-    )]
-    ForkedOrders { absent: Vec<CoordinatorId> },
-    #[error(
-        "the members may lack a confirmed order: {} neither a log nor an order record, and the last order that is kept is {last_order:?}{}. Put back a data directory if you can. Otherwise pass --accept-lost-orders, which pauses the cluster, and repeat the missing orders before you resume",
-        describe_members(empty),
-        describe_absence(absent)
-    )]
-    UnknownOrders {
-        empty: Vec<CoordinatorId>,
-        absent: Vec<CoordinatorId>,
-        last_order: String,
-    },
-    #[error(
-        "no member holds every certificate up to round {round}{}; if a replaced coordinator does, copy its state as docs/membership.md describes",
-        describe_absence(absent)
-    )]
-    MissingCertificates {
-        round: u64,
-        absent: Vec<CoordinatorId>,
-    },
-    #[error(
-        "too many members have lost their disks, and none of the others holds round {round}{}. Start every member, and run the command again",
-        describe_absence(absent)
-    )]
-    MissingRound {
-        round: u64,
-        absent: Vec<CoordinatorId>,
-    },
-    #[error("{denial}{}", describe_absence(absent))]
-    Unresolved {
-        denial: Denial,
-        absent: Vec<CoordinatorId>,
-    },
-    #[error("no majority signed the same end of the round")]
-    NoSettlement,
+/// What an eviction accepts that it otherwise refuses.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct EvictionOptions {
+    /// The coordinator may be one that has never been in the committee, which is otherwise taken for a mistyped id.
+    /// Any coordinator's certificate can take over Raft, and then keep `Revoke` out of the log.
+    pub allows_non_member: bool,
+    /// The members may lack a confirmed order. The cluster is then paused, so that the operator can repeat that
+    /// order before a round opens.
+    pub accepts_lost_orders: bool,
+    /// The members lack the receipts or the audit data of a published round, which are then dropped.
+    pub accepts_lost_rounds: bool,
 }
 
 /// The request whose responses the driver awaits.
@@ -120,8 +73,9 @@ pub struct Driver {
     consortium: Consortium,
     keys: DriverKeys,
     evicted: CoordinatorId,
-    allows_non_member: bool,
-    accepts_lost_orders: bool,
+    options: EvictionOptions,
+    /// The published rounds whose receipts or audit data the restart drops.
+    lost_rounds: Vec<u64>,
     /// Whether the restart pauses the cluster, since it may lack a confirmed order.
     must_pause: bool,
     phase: Phase,
@@ -149,6 +103,7 @@ impl Driver {
         committees: &CommitteeChain,
         keys: DriverKeys,
         evicted: CoordinatorId,
+        options: EvictionOptions,
     ) -> Self {
         let own = Transcript {
             committee_changes: committees.get_changes_after(0).to_vec(),
@@ -160,8 +115,8 @@ impl Driver {
             consortium,
             keys,
             evicted,
-            allows_non_member: false,
-            accepts_lost_orders: false,
+            options,
+            lost_rounds: Vec::new(),
             must_pause: false,
             phase: Phase::Start,
             asked: Vec::new(),
@@ -174,18 +129,9 @@ impl Driver {
         }
     }
 
-    /// Sets whether the evicted coordinator may be one that has never been a member, which is otherwise taken for a
-    /// mistyped id. Any coordinator's certificate can take over Raft, and then keep `Revoke` out of the log.
-    pub fn allow_non_member(mut self, is_allowed: bool) -> Self {
-        self.allows_non_member = is_allowed;
-        self
-    }
-
-    /// Sets whether to go on if the members may lack a confirmed order. The cluster is then paused, so that the
-    /// operator can repeat that order before a round opens.
-    pub fn accept_lost_orders(mut self, is_accepted: bool) -> Self {
-        self.accepts_lost_orders = is_accepted;
-        self
+    /// Returns the published rounds whose receipts or audit data this attempt drops.
+    pub fn get_lost_rounds(&self) -> &[u64] {
+        &self.lost_rounds
     }
 
     /// Returns whether this attempt pauses the cluster, since it may lack a confirmed order.
@@ -287,7 +233,7 @@ impl Driver {
         if self.state.operator_chain.get_charter().is_none() {
             return Err(EvictionError::AwaitsUpgrade);
         }
-        if !self.allows_non_member && !self.state.committees.has_member(self.evicted) {
+        if !self.options.allows_non_member && !self.state.committees.has_member(self.evicted) {
             return Err(EvictionError::NeverAMember(self.evicted));
         }
         self.state.check_eviction(self.evicted)?;
@@ -314,7 +260,7 @@ impl Driver {
         // The members are trusted to report truthfully, so none may be at the evicted site.
         if let Some(member) = self
             .find_replacement()
-            .filter(|_| !is_evicted && !self.allows_non_member)
+            .filter(|_| !is_evicted && !self.options.allows_non_member)
         {
             let evicted = self.evicted;
             return Err(EvictionError::Replaced { evicted, member });
@@ -342,7 +288,7 @@ impl Driver {
         let may_lack_order = !empty.is_empty()
             && (unknown_count >= self.committee.get_majority()
                 || self.state.may_lack_order(&transcripts, unknown_count));
-        if may_lack_order && !self.accepts_lost_orders {
+        if may_lack_order && !self.options.accepts_lost_orders {
             let last_order = self.state.operations.last();
             return Err(EvictionError::UnknownOrders {
                 empty,
@@ -509,40 +455,51 @@ impl Driver {
             is_needed.then_some((round, batch, certificate))
         });
         let Some((_, batch, certificate)) = needed.min_by_key(|&(round, ..)| round) else {
-            return self.check_last_rounds().map(|()| self.install_restart());
+            self.lost_rounds = self.find_lost_rounds();
+            if !self.lost_rounds.is_empty() && !self.options.accepts_lost_rounds {
+                let (rounds, absent) = (self.lost_rounds.clone(), self.list_absent());
+                return Err(EvictionError::LostRounds { rounds, absent });
+            }
+            return Ok(self.install_restart());
         };
         let request =
             Request::SignReceipts(certificate.clone(), self.own.committee_changes.clone());
         Ok(self.send(Phase::SignReceipts(batch.clone()), request))
     }
 
-    /// Fails if an absent member may hold a published round that the restart would lack. That takes lost disks: the
-    /// evicted coordinator alone must not make the eviction wait. The signers' records name at most two such rounds.
-    fn check_last_rounds(&self) -> Result<(), EvictionError> {
-        let (state, absent) = (&self.state, self.list_absent());
-        // The announcement from a signer's record has no signatures.
-        let has_log =
-            |it: &&Transcript| it.announcements.iter().any(|it| !it.signatures.is_empty());
-        let unknown_count =
-            self.committee.members.len() - self.transcripts.iter().filter(has_log).count();
-        if absent.is_empty() || unknown_count < self.committee.get_majority() {
-            return Ok(());
-        }
-        let latest = state
-            .certificates
-            .iter()
-            .rev()
-            .map(|signed| &signed.statement);
-        // A round that a log has gone past has expired.
-        let announcements = self.transcripts.iter().flat_map(|it| &it.announcements);
-        let logged = announcements.filter(|it| !it.signatures.is_empty());
+    /// Lists the published rounds whose receipts or announcement the restart would drop before they expire.
+    ///
+    /// The certificates are complete, since a majority has reported its signers' records. A log that has opened a
+    /// later round has had all of an earlier one, so whatever it lacks of that had expired.
+    fn find_lost_rounds(&self) -> Vec<u64> {
+        let state = &self.state;
+        let transcripts = || self.transcripts.iter().chain([&self.own]);
+        // What comes from a signer's record has no signatures.
+        let logged = self.transcripts.iter().flat_map(|it| &it.announcements);
+        let logged = logged.filter(|it| !it.signatures.is_empty());
         let logged_round = logged.map(|it| it.statement.round).max();
-        let missing = (latest.take(state.settings.retained_rounds.min(2) as usize))
-            .filter(|it| Some(it.round) >= logged_round)
-            .find(|it| it.get_publication().is_some() && state.get_round(it.round).is_err());
-        missing.map_or(Ok(()), |&Certificate { round, .. }| {
-            Err(EvictionError::MissingRound { round, absent })
-        })
+        let has_receipts = |round| {
+            (transcripts().flat_map(|it| &it.batches)).any(|it| {
+                it.endorsed.statement.round == round && !it.endorsed.signatures.is_empty()
+            })
+        };
+        let has_announcement = |round| {
+            (transcripts().flat_map(|it| &it.announcements))
+                .any(|it| it.statement.round == round && state.is_certified_announcement(it))
+        };
+        let last_expired_round =
+            (state.certificates.len() as u64).saturating_sub(state.settings.retained_rounds.into());
+        let published = (state.certificates.iter().map(|signed| &signed.statement))
+            .filter(|certificate| certificate.get_publication().is_some());
+        (published.map(|certificate| certificate.round))
+            .filter(|&round| match round > last_expired_round {
+                true => {
+                    state.get_round(round).is_err()
+                        && (Some(round) >= logged_round || has_receipts(round))
+                }
+                false => Some(round) >= logged_round && !has_announcement(round),
+            })
+            .collect()
     }
 
     fn record_receipts(
@@ -657,16 +614,6 @@ impl Driver {
     fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
         Signed::sign(statement, self.keys.operator, &self.keys.signing_key)
     }
-}
-
-fn describe_members(ids: &[CoordinatorId]) -> String {
-    let names = ids.iter().map(|id| format!("coordinator-{id}")).join(", ");
-    format!("{names} {}", if ids.len() == 1 { "has" } else { "have" })
-}
-
-fn describe_absence(absent: &[CoordinatorId]) -> String {
-    let describe = |id| format!("; coordinator-{id} did not answer");
-    absent.iter().map(describe).join("")
 }
 
 /// Returns the latest of the members' `epochs`. They are unsigned, and a member may be at the evicted site, so one

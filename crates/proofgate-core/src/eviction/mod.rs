@@ -13,11 +13,13 @@
 //! [`Responder`] needs no file of the data directory for any step, so that holds after a lost disk too.
 
 mod driver;
+mod error;
 mod responder;
 
 use std::sync::Arc;
 
-pub use driver::{Driver, DriverKeys, EvictionError, Step};
+pub use driver::{Driver, DriverKeys, EvictionOptions, Step};
+pub use error::EvictionError;
 pub use responder::Responder;
 
 use crate::{

@@ -184,7 +184,7 @@ impl ClusterState {
     }
 
     /// Returns whether a certificate names `announcement`, and a majority has signed it.
-    pub(super) fn is_certified_announcement(&self, announcement: &Endorsed<Announcement>) -> bool {
+    pub(crate) fn is_certified_announcement(&self, announcement: &Endorsed<Announcement>) -> bool {
         let digest = announcement.statement.compute_digest();
         let certificate = self.get_certificate(announcement.statement.round);
         certificate.is_some_and(|certificate| certificate.statement.announcement == digest)

@@ -118,6 +118,13 @@ impl Segment {
         self.slots.read().clone().into_iter().collect()
     }
 
+    /// Lists the slot of each record, discarded or not.
+    pub fn list_all_slots(&self) -> Vec<(SubmissionId, u64)> {
+        let mut slots = self.discarded_slots.lock().clone();
+        slots.extend(self.list_slots());
+        slots.into_iter().collect()
+    }
+
     /// Stops serving a corrupt record. Returns whether it was indexed. After [`Self::erase_payloads`], every record
     /// fails its checksums although its proof is intact, so none is discarded.
     pub fn discard(&self, id: SubmissionId) -> bool {

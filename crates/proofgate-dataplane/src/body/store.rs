@@ -41,7 +41,7 @@ pub struct BodyStore {
     unverified_rounds: Mutex<BTreeSet<u64>>,
     /// Held while proofs are copied from their bodies or checked, so that the check misses none.
     copy_lock: Mutex<()>,
-    /// The bodies whose proofs could not be read for their copy, each with the `certified_count` at that time.
+    /// The bodies whose proofs could not be read intact for their copy, each with the `certified_count` at that time.
     unreadable_bodies: Mutex<BTreeMap<(SegmentName, SubmissionId), u64>>,
     /// The segments that have left `segments`, and whose files are not deleted yet.
     undeleted: Mutex<BTreeSet<SegmentName>>,
@@ -338,21 +338,29 @@ impl BodyStore {
         self.resources.budget.is_exhausted()
     }
 
-    /// Returns whether every proof of `bodies` has its copy.
+    /// Returns whether every proof of `bodies` has a copy that matches its header. Any other is read again after
+    /// each round, until a peer's copy has arrived or its round expires.
     fn copy_proofs(&self, name: SegmentName, bodies: &Segment) -> io::Result<bool> {
         let _turn = self.copy_lock.lock();
         let copies_name = SegmentName {
             payload_length: name.proof_length,
             ..name
         };
-        let (mut slots, mut is_complete) = (bodies.list_slots(), true);
+        let (mut slots, mut is_complete) = (bodies.list_all_slots(), true);
         if let Some(copies) = self.segments.lock().get(&copies_name) {
             slots.retain(|&(id, _)| copies.find_slot(id).is_none());
         }
         let certified_count = self.certified_count.load(SeqCst);
-        let read_proof = |slot| -> io::Result<_> {
+        let read_proof = |id, slot| {
             let proof = bodies.read_payload(slot, 0..name.proof_length)?;
-            Ok(bodies.read_header(slot)?.zip(Some(proof)))
+            let header = bodies.read_header(slot)?;
+            let header = header.filter(|it| it.compute_id() == id && it.matches_proof(&proof));
+            header.zip(Some(proof)).ok_or_else(|| {
+                io::Error::other(format!(
+                    "the proof of bank {} does not match its header",
+                    id.bank
+                ))
+            })
         };
         for batch in slots.chunks(MAX_PROOF_BATCH_BYTES.div_ceil(name.proof_length)) {
             let (mut proofs, mut last_error) = (Vec::new(), None);
@@ -362,8 +370,8 @@ impl BodyStore {
                     is_complete = false;
                     continue;
                 }
-                match read_proof(slot) {
-                    Ok(proof) => proofs.extend(proof),
+                match read_proof(id, slot) {
+                    Ok(proof) => proofs.push(proof),
                     Err(error) => {
                         (self.unreadable_bodies.lock()).insert((name, id), certified_count);
                         (is_complete, last_error) = (false, Some(error));

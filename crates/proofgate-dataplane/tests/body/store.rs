@@ -375,20 +375,33 @@ async fn unreadable_body_of_an_ended_round_awaits_a_copy_and_fails_no_disk() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "known issue: a body is deleted after a wrong copy of its proof")]
-async fn known_issue_wrong_read_at_the_end_of_a_round_loses_a_proof() {
+async fn wrong_read_at_the_end_of_a_round_loses_no_proof() {
     let fixture = Fixture::new(1);
-    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
-    let submission = fixture.create_submission();
-    fixture.upload(&submission, &[&node]).await.unwrap();
-    let path = get_segment_path(&node);
-    // The store cannot tell this change from a read that returns a wrong bit.
-    let mut bytes = fs::read(&path).unwrap();
-    bytes[300] ^= 1;
-    fs::write(&path, bytes).unwrap();
-    node.store.delete_ended(1, &[1]).await;
-    assert!(
-        path.exists(),
-        "known issue: a body is deleted after a wrong copy of its proof"
-    );
+    let proof_end = Body::get_proof_end(&fixture.context.parameters);
+    // The header's version and its digests, the commitment, and the end of the proof.
+    for (offset, is_transient) in [(1, true), (50, true), (300, true), (255 + proof_end, false)] {
+        let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+        let submission = fixture.create_submission();
+        fixture.upload(&submission, &[&node]).await.unwrap();
+        let (path, id) = (get_segment_path(&node), get_id(&submission));
+        // The store cannot tell this change from a read that returns a wrong bit.
+        let flip_bit = || {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[offset] ^= 1;
+            fs::write(&path, bytes).unwrap();
+        };
+        flip_bit();
+        node.store.delete_ended(1, &[1]).await;
+        assert!(path.exists() && !node.store.has_proof(1, id), "{offset}");
+        assert_eq!(*node.faults.alarms.lock(), ["disk_error"]);
+        if is_transient {
+            flip_bit();
+            node.store.delete_ended(2, &[1]).await;
+            let expected = submission.body.slice(..proof_end);
+            assert!(node.store.read_proof(1, id).unwrap() == Some(expected));
+        } else {
+            node.store.delete_ended(2, &[2]).await;
+        }
+        assert!(!path.exists(), "{offset}");
+    }
 }

@@ -9,57 +9,43 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use proofgate_core::{BlobRef, state::Fold};
+use proofgate_core::{BlobRef, recovery::StoredFold, state::Fold};
 
 use crate::files::{list_file_names, sync_parent};
 
 const PREFIX: &str = ".fold-";
 
-/// One fold of one round.
-#[derive(Clone, Copy, PartialEq)]
-pub(super) struct IndexedFold {
-    pub round: u64,
-    pub fold: Fold,
+pub(super) fn list_folds(directory: &Path) -> io::Result<Vec<StoredFold>> {
+    let names = list_file_names(directory)?;
+    Ok(names.iter().filter_map(|name| parse_name(name)).collect())
 }
 
-impl IndexedFold {
-    pub fn list_stored(directory: &Path) -> io::Result<Vec<Self>> {
-        let names = list_file_names(directory)?;
-        Ok(names.iter().filter_map(|name| Self::parse(name)).collect())
-    }
+pub(super) fn write_entry(directory: &Path, stored: StoredFold) -> io::Result<()> {
+    let path = get_path(directory, stored);
+    File::create(&path)?;
+    sync_parent(&path)
+}
 
-    /// Returns the round and the participant count, which order the folds.
-    pub fn get_position(&self) -> (u64, u32) {
-        (self.round, self.fold.participant_count)
-    }
+pub(super) fn remove_entry(directory: &Path, stored: StoredFold) -> io::Result<()> {
+    fs::remove_file(get_path(directory, stored))
+}
 
-    pub fn write_file(&self, directory: &Path) -> io::Result<()> {
-        let path = self.get_path(directory);
-        File::create(&path)?;
-        sync_parent(&path)
-    }
+fn get_path(directory: &Path, stored: StoredFold) -> PathBuf {
+    let ((round, count), BlobRef { hash, length }) =
+        (stored.get_position(), stored.fold.masked_sum);
+    directory.join(format!("{PREFIX}{round}-{count}-{hash}-{length}"))
+}
 
-    pub fn remove_file(&self, directory: &Path) -> io::Result<()> {
-        fs::remove_file(self.get_path(directory))
-    }
-
-    fn get_path(&self, directory: &Path) -> PathBuf {
-        let ((round, count), BlobRef { hash, length }) =
-            (self.get_position(), self.fold.masked_sum);
-        directory.join(format!("{PREFIX}{round}-{count}-{hash}-{length}"))
-    }
-
-    fn parse(name: &str) -> Option<Self> {
-        let mut fields = name.strip_prefix(PREFIX)?.split('-');
-        Some(Self {
-            round: fields.next()?.parse().ok()?,
-            fold: Fold {
-                participant_count: fields.next()?.parse().ok()?,
-                masked_sum: BlobRef {
-                    hash: fields.next()?.parse().ok()?,
-                    length: fields.next()?.parse().ok()?,
-                },
+fn parse_name(name: &str) -> Option<StoredFold> {
+    let mut fields = name.strip_prefix(PREFIX)?.split('-');
+    Some(StoredFold {
+        round: fields.next()?.parse().ok()?,
+        fold: Fold {
+            participant_count: fields.next()?.parse().ok()?,
+            masked_sum: BlobRef {
+                hash: fields.next()?.parse().ok()?,
+                length: fields.next()?.parse().ok()?,
             },
-        })
-    }
+        },
+    })
 }

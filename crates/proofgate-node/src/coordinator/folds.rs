@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use proofgate_core::{
     BlobRef, CLASS_COUNT, Participants,
     closing::FoldError,
+    recovery::{FoldRetention, StoredFold},
     state::{ClusterState, Fold, Round},
     timeouts::NODE_LOST_TIMEOUT,
 };
@@ -14,7 +15,7 @@ use proofgate_proof::{Aggregate, Parameters};
 use proofgate_transport::{Client, Peer, Status};
 use tokio::sync::{Notify, watch};
 
-use super::{blobs::BlobStore, fold_index::IndexedFold};
+use super::{blobs::BlobStore, fold_index};
 use crate::{
     failpoint,
     leader_connection::LeaderConnection,
@@ -24,17 +25,13 @@ use crate::{
     view::is_up,
 };
 
-/// A leader that requests a fold has abandoned its earlier ones, except for the base. Requests can be
-/// reordered, so this many of those are kept all the same.
-const KEPT_UNLOGGED_COUNT: usize = 2;
-
 pub(super) struct FoldStore {
     client: Client,
     replica: Arc<Replica>,
     leader_connection: Arc<LeaderConnection>,
     blobs: Arc<BlobStore>,
-    /// The folds in the index on the disk, the latest write last.
-    stored: Mutex<Vec<IndexedFold>>,
+    /// The folds in the index on the disk.
+    retention: Mutex<FoldRetention>,
     /// Keeps a sum from being written again while it is deleted as abandoned.
     deletion_lock: tokio::sync::Mutex<()>,
     /// Signals the end of a write, which can follow the end of its round.
@@ -50,13 +47,13 @@ impl FoldStore {
         leader_connection: Arc<LeaderConnection>,
         blobs: Arc<BlobStore>,
     ) -> io::Result<Arc<Self>> {
-        let stored = IndexedFold::list_stored(blobs.get_directory())?;
+        let stored = fold_index::list_folds(blobs.get_directory())?;
         Ok(Arc::new(Self {
             client,
             replica,
             leader_connection,
             blobs,
-            stored: Mutex::new(stored),
+            retention: Mutex::new(FoldRetention::new(stored)),
             deletion_lock: tokio::sync::Mutex::default(),
             write_ended: Notify::new(),
             requested: watch::Sender::default(),
@@ -139,18 +136,18 @@ impl FoldStore {
             participant_count: request.participant_count,
             masked_sum: blob,
         };
-        let indexed = IndexedFold {
+        let indexed = StoredFold {
             round: request.job.round,
             fold,
         };
-        self.delete_abandoned(indexed, request.base).await;
+        self.delete_abandoned(indexed, request.base).await?;
         failpoint::wait_while_armed("fold_write").await;
         let (written, listed) = tokio::join!(
             self.blobs.write_reserved(blob, encoded, permit),
             self.write_index(indexed)
         );
         // It is listed only now, so that no deletion precedes the write.
-        self.stored.lock().push(indexed);
+        self.retention.lock().record_write(indexed);
         self.write_ended.notify_one();
         if written.is_err() || listed.is_err() {
             return Err(FoldError::NoMajority);
@@ -159,9 +156,9 @@ impl FoldStore {
         Ok(blob)
     }
 
-    async fn write_index(&self, indexed: IndexedFold) -> io::Result<()> {
+    async fn write_index(&self, indexed: StoredFold) -> io::Result<()> {
         let blobs = self.blobs.clone();
-        run_blocking(move || indexed.write_file(blobs.get_directory())).await
+        run_blocking(move || fold_index::write_entry(blobs.get_directory(), indexed)).await
     }
 
     /// Deletes the sums with fewer participants than the one in the log, and those of ended rounds.
@@ -182,53 +179,45 @@ impl FoldStore {
             };
             known = Some((round, fold));
             // This coordinator may copy a logged sum that it has not computed.
-            let logged = fold.map(|fold| IndexedFold { round, fold });
-            if let Some(logged) = logged.filter(|it| !self.stored.lock().contains(it)) {
+            let logged = fold.map(|fold| StoredFold { round, fold });
+            if let Some(logged) = logged.filter(|&it| !self.retention.lock().has_fold(it)) {
                 _ = self.write_index(logged).await;
-                self.stored.lock().push(logged);
+                self.retention.lock().record_write(logged);
             }
-            let position = logged.map_or((round, 0), |it| it.get_position());
-            let superseded: Vec<_> = (self.stored.lock())
-                .extract_if(.., |it| it.get_position() < position)
-                .collect();
+            let superseded = self.retention.lock().take_superseded(round, fold);
             self.delete_folds(superseded).await;
         }
     }
 
-    /// Deletes the sums that have not reached the log, before `next` is written on top of `base`. While no
-    /// majority stores a fold, each further body would otherwise leave another sum on the disk.
-    async fn delete_abandoned(&self, next: IndexedFold, base: Option<BlobRef>) {
+    /// Deletes the sums that have not reached the log, before `next` is written on top of `base`. It fails if there
+    /// may be any, and no majority confirms what the log holds.
+    async fn delete_abandoned(
+        &self,
+        next: StoredFold,
+        base: Option<BlobRef>,
+    ) -> Result<(), FoldError> {
         let _guard = self.deletion_lock.lock().await;
-        let Some(logged) = (self.replica.applied).inspect_round(next.round, find_logged_fold)
-        else {
-            return;
-        };
-        let needed = [
-            base,
-            logged.map(|it| it.masked_sum),
-            Some(next.fold.masked_sum),
-        ];
-        let abandoned = {
-            let mut stored = self.stored.lock();
-            // It is listed again after its write.
-            stored.retain(|it| *it != next);
-            let unlogged = (stored.iter().filter(|it| it.round == next.round))
-                .map(|it| it.fold.masked_sum)
-                .filter(|&sum| !needed.contains(&Some(sum)));
-            let sums = Vec::from_iter(unlogged.rev().skip(KEPT_UNLOGGED_COUNT));
-            Vec::from_iter(stored.extract_if(.., |it| sums.contains(&it.fold.masked_sum)))
-        };
+        let find_logged = || (self.replica.applied).inspect_round(next.round, find_logged_fold);
+        let logged = find_logged().flatten();
+        let candidates = self.retention.lock().list_candidates(next, base, logged);
+        if !candidates.is_empty() {
+            (self.replica.catch_up().await).map_err(|_| FoldError::NoMajority)?;
+        }
+        let logged = find_logged().flatten();
+        let abandoned = (self.retention.lock()).take_abandoned(next, &candidates, logged);
         self.delete_folds(abandoned).await;
+        Ok(())
     }
 
-    async fn delete_folds(&self, folds: Vec<IndexedFold>) {
+    async fn delete_folds(&self, folds: Vec<StoredFold>) {
         for indexed in folds {
             // A forged fold can also equal a result of an earlier round.
             if !self.blobs.is_public(indexed.fold.masked_sum) {
                 self.blobs.remove_blob(indexed.fold.masked_sum).await;
             }
             let blobs = self.blobs.clone();
-            _ = run_blocking(move || indexed.remove_file(blobs.get_directory())).await;
+            _ = run_blocking(move || fold_index::remove_entry(blobs.get_directory(), indexed))
+                .await;
         }
     }
 }

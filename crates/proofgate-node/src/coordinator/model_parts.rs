@@ -107,9 +107,7 @@ impl TrainedFile {
 
     /// Returns whether the frozen file has the hash that the manifest states.
     pub fn verify_frozen_file(&self) -> io::Result<bool> {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update_reader(File::open(&self.frozen_path)?)?;
-        Ok(hasher.finalize() == self.frozen_hash.0)
+        verify_frozen_file(&self.frozen_path, self.frozen_hash)
     }
 
     /// Returns the whole model, and its length according to the two files.
@@ -162,6 +160,13 @@ impl Read for ModelReader {
         *remaining_length -= byte_count as u64;
         Ok(byte_count)
     }
+}
+
+/// Returns whether the file at `path` is the frozen one with `hash`.
+pub(super) fn verify_frozen_file(path: &Path, hash: Digest) -> io::Result<bool> {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update_reader(File::open(path)?)?;
+    Ok(hasher.finalize() == hash.0)
 }
 
 fn get_frozen_path(trained_path: &Path, frozen_hash: Digest) -> PathBuf {

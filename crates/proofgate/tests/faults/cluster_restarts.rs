@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use proofgate_client::EvictionOptions;
 use proofgate_core::{
     Certificate, CoordinatorId, Principal, state::Operation, timeouts::CALL_TIMEOUT,
 };
@@ -19,6 +20,22 @@ use crate::{
 async fn restart_cluster(cluster: &Cluster) -> Result<Option<Certificate>, String> {
     let restart = cluster.operator.evict_non_member(CoordinatorId(999));
     (run_with_timeout("the restart", restart).await).map_err(|error| error.to_string())
+}
+
+/// Asserts that the eviction of `evicted` fails and names `rounds`, and then runs it with their loss accepted.
+async fn accept_lost_rounds(cluster: &Cluster, evicted: u32, rounds: &str) {
+    let run_eviction = |accepts_lost_rounds| {
+        let options = EvictionOptions {
+            allows_non_member: true,
+            accepts_lost_rounds,
+            ..EvictionOptions::default()
+        };
+        let eviction = (cluster.operator).run_eviction(CoordinatorId(evicted), options);
+        run_with_timeout("the eviction", eviction)
+    };
+    let error = run_eviction(false).await.unwrap_err().to_string();
+    assert!(error.contains(&format!("data of {rounds},")), "{error}");
+    run_eviction(true).await.unwrap();
 }
 
 /// Stops `members`, and deletes the data directories of the first two.
@@ -176,7 +193,7 @@ async fn new_disk_accepts_the_state_of_a_restart_that_lacks_two_rounds() {
     }
     lose_two_disks(&cluster, &members);
     cluster.start_nodes(&members);
-    restart_cluster(&cluster).await.unwrap();
+    accept_lost_rounds(&cluster, 999, "round 1 and round 2").await;
     wait_for_voters(&cluster, &members).await;
     cluster.nodes.wipe_node(members[0]).unwrap();
     cluster.start_nodes(&members[..1]);
@@ -193,7 +210,7 @@ async fn newcomer_accepts_the_state_of_an_eviction_that_lacks_two_rounds() {
     }
     lose_two_disks(&cluster, &members);
     cluster.start_nodes(&members[1..]);
-    crate::eviction::evict(&cluster, members[0]).await;
+    accept_lost_rounds(&cluster, members[0].id, "round 1 and round 2").await;
     wait_for_voters(&cluster, &members[1..]).await;
     let (node, member) = cluster.add_coordinator();
     cluster.start_nodes(&[node]);
@@ -284,8 +301,8 @@ async fn eviction_of_the_lost_holder_of_the_last_round_allows_a_rollback() {
     lose_two_disks(&cluster, &members);
     cluster.start_nodes(&members[1..]);
     let error = restart_cluster(&cluster).await.unwrap_err();
-    assert!(error.contains("holds round 2"), "{error}");
-    crate::eviction::evict(&cluster, members[0]).await;
+    assert!(error.contains("data of round 2,"), "{error}");
+    accept_lost_rounds(&cluster, members[0].id, "round 2").await;
     let rollback = cluster.operator.roll_back(1, None);
     run_with_timeout("the rollback", rollback).await.unwrap();
     wait_until("the certificate of the rollback", async || {
@@ -296,10 +313,9 @@ async fn eviction_of_the_lost_holder_of_the_last_round_allows_a_rollback() {
     .await;
 }
 
-/// The check covers one certificate, which is the restart's own abort of round 2.
+/// The last certificate is the restart's own abort of round 2.
 #[tokio::test]
-#[should_panic(expected = "known issue: the restart drops a published round")]
-async fn known_issue_restart_drops_an_earlier_round_that_an_absent_member_holds() {
+async fn restart_keeps_an_earlier_round_that_only_an_absent_member_holds() {
     let mut setup = Setup::new(3, 0);
     setup.settings.retained_rounds = 1;
     let cluster = Cluster::start(setup).await;
@@ -310,8 +326,12 @@ async fn known_issue_restart_drops_an_earlier_round_that_an_absent_member_holds(
     cluster.kill_nodes(&members[..2]);
     cluster.nodes.wipe_node(members[1]).unwrap();
     cluster.start_nodes(&members[1..]);
-    assert!(
-        restart_cluster(&cluster).await.is_err(),
-        "known issue: the restart drops a published round"
-    );
+    let error = restart_cluster(&cluster).await.unwrap_err();
+    let is_absent = error.contains(&format!("{} did not answer", members[0]));
+    assert!(error.contains("data of round 1,") && is_absent, "{error}");
+    cluster.start_nodes(&members[..1]);
+    restart_cluster(&cluster).await.unwrap();
+    let fetch = (cluster.operator.get_session()).fetch_audit_bundle(Some(1), false);
+    let bundle = run_with_timeout("the audit bundle", fetch).await.unwrap();
+    assert!(bundle.publication.is_some());
 }

@@ -1,8 +1,11 @@
 //! Every node loses power at once, and with it every write that it has not synced.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
-use crate::support::{ANY_NODE, Cluster, Setup, run_with_timeout, wait_until};
+use proofgate_core::timeouts::CALL_TIMEOUT;
+use proofgate_node::rpc::{FoldJob, StoreFold};
+
+use crate::support::{ANY_NODE, Cluster, Setup, choose_coordinator, run_with_timeout, wait_for};
 
 async fn start_cluster(ingest_node_count: u32) -> Cluster {
     let enable_power_loss = |cluster: &Cluster| {
@@ -75,41 +78,65 @@ async fn verified_bodies_survive_a_power_loss_before_their_fold() {
     assert_disks_intact(&cluster).await;
 }
 
-/// A coordinator cannot tell these folds from one whose log entry it has yet to replay.
+/// A power loss leaves the applied state before the entry of the logged fold, and here a failpoint holds it there.
+/// Each request is a recount, which names no base.
 #[tokio::test]
-#[should_panic(expected = "known issue: a fold of an earlier process was deleted")]
-async fn known_issue_folds_from_before_a_power_loss_are_kept_until_the_log_supersedes_them() {
-    let cluster = start_cluster(3).await;
+async fn logged_fold_survives_recounts_while_the_applied_state_lags() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
     let round = cluster.open_round().await;
-    let (honest, mut others) = (round.prove_honest(), cluster.list_leader_first().await);
-    let holder = others.pop().unwrap();
-    (others.iter()).for_each(|node| cluster.arm_failpoint(node, "blob_write", "fail"));
-    let has_fold = |participant_count: usize| {
-        let prefix = format!(".fold-1-{participant_count}-");
-        let mut entries = fs::read_dir(cluster.get_data_path(holder).join("blobs")).unwrap();
-        entries.any(|entry| {
-            entry
-                .unwrap()
-                .file_name()
-                .to_string_lossy()
-                .starts_with(&prefix)
-        })
+    let (honest, coordinators) = (round.prove_honest(), cluster.list_leader_first().await);
+    let (holder, source) = (coordinators[2], cluster.get_endpoint(coordinators[0]));
+    let count_folds = |prefix: &str| {
+        let entries = fs::read_dir(cluster.get_data_path(holder).join("blobs")).unwrap();
+        let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
+        names.filter(|name| name.starts_with(prefix)).count()
     };
-    for (index, submissions) in honest[..4].chunks(1).enumerate() {
-        if index == 3 {
-            cluster.nodes.cut_power(&[holder]).unwrap();
-            cluster.start_nodes(&[holder]);
-        }
-        round.store_bodies(submissions).await;
-        wait_until("a further fold", async || has_fold(index + 1)).await;
-        if index == 2 {
-            cluster.arm_failpoint(holder, "fold_stored", "fail");
-            cluster.wait_for_failpoint(holder, "fold_stored").await;
-        }
+    cluster.wait_until_caught_up(holder).await;
+    cluster.arm_failpoint(holder, "apply_signatures", "fail");
+    // Every majority then includes `holder`.
+    cluster.arm_failpoint(coordinators[1], "blob_write", "fail");
+    for proven in &honest[..2] {
+        round.store_body_at(proven, source.principal).await;
+        (round.expect_receipt(proven, choose_coordinator(source.principal))).await;
     }
-    assert_eq!(
-        [1, 2, 3].map(has_fold),
-        [true; 3],
-        "known issue: a fold of an earlier process was deleted"
-    );
+    assert_eq!(count_folds(".fold-1-2-"), 1);
+
+    let client = cluster.open_node_client(source.principal);
+    let request_recount = async |weight: u32| {
+        let id = honest[0].submission.header.statement.compute_id();
+        let request = StoreFold {
+            job: Arc::new(FoldJob {
+                round: round.number,
+                nonce: weight.into(),
+                shares: vec![(source.clone(), vec![id])],
+                weights: [(id.bank, weight)].into(),
+                timeout: CALL_TIMEOUT,
+            }),
+            base: None,
+            participant_count: 3,
+            corrections: Vec::new(),
+            class_sums: Vec::new(),
+            is_direct: true,
+        };
+        let endpoint = cluster.get_endpoint(holder);
+        let call = async || {
+            client
+                .call(&endpoint, request.clone(), 10 * CALL_TIMEOUT)
+                .await
+                .ok()
+        };
+        wait_for("the answer to a recount", call).await
+    };
+    for weight in 2..5 {
+        _ = request_recount(weight).await;
+    }
+    assert_eq!(count_folds(".fold-1-2-"), 1);
+
+    cluster.disarm_failpoint(holder, "apply_signatures");
+    for weight in 5..8 {
+        request_recount(weight).await.unwrap();
+    }
+    assert_eq!([".fold-1-2-", ".fold-1-3-"].map(count_folds), [1, 3]);
+    cluster.disarm_failpoint(coordinators[1], "blob_write");
+    round.finish().await;
 }

@@ -54,7 +54,7 @@ fn sign_successor(select_leaver: fn(&Run) -> CoordinatorId) -> (Run, Cluster) {
 }
 
 /// Returns a driver, and a run in which the evicted site has replaced its own coordinator.
-fn release_successor() -> (Run, Driver) {
+fn release_successor(options: EvictionOptions) -> (Run, Driver) {
     let (mut run, withheld) = sign_successor(|run| run.evicted);
     // The leader releases the successor as the command starts.
     run.replicas
@@ -68,13 +68,13 @@ fn release_successor() -> (Run, Driver) {
         unix_time_s: 0,
         nonce: 1,
     };
-    let driver = Driver::new(consortium, &committees, keys, run.evicted);
+    let driver = Driver::new(consortium, &committees, keys, run.evicted, options);
     (run, driver)
 }
 
 #[test]
 fn eviction_of_a_coordinator_that_its_own_site_has_replaced_names_the_replacement() {
-    let (mut run, mut driver) = release_successor();
+    let (mut run, mut driver) = release_successor(EvictionOptions::default());
     let error = loop {
         let (members, request) = match driver.advance(Duration::ZERO) {
             Ok(Step::Send(members, request @ Request::ReadTranscript { .. })) => (members, request),
@@ -118,8 +118,10 @@ fn cancelled_replacement_and_an_eviction_leave_a_working_committee() {
 
 #[test]
 fn member_at_the_evicted_site_cannot_exhaust_the_epochs() {
-    let (mut run, driver) = release_successor();
-    let mut driver = driver.allow_non_member(true);
+    let (mut run, mut driver) = release_successor(EvictionOptions {
+        allows_non_member: true,
+        ..EvictionOptions::default()
+    });
     loop {
         let Step::Send(members, request) = driver.advance(Duration::ZERO).unwrap() else {
             panic!()

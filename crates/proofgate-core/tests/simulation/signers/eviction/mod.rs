@@ -202,8 +202,11 @@ impl Run {
         };
         let committees = CommitteeChain::new(&consortium);
         let may_fail = fault_rate > 0.0 || down_index.is_some();
-        let mut driver = Driver::new(consortium, &committees, keys, self.evicted)
-            .accept_lost_orders(self.accepts_lost_orders);
+        let options = EvictionOptions {
+            accepts_lost_orders: self.accepts_lost_orders,
+            ..EvictionOptions::default()
+        };
+        let mut driver = Driver::new(consortium, &committees, keys, self.evicted, options);
         let (mut now, mut calls) = (Duration::ZERO, Vec::new());
         for _ in 0..MAX_ATTEMPT_STEPS {
             let step = driver.advance(now);

@@ -1,0 +1,146 @@
+//! Decides which folds a coordinator deletes.
+//!
+//! The latest fold in the log backs receipts, so it must never be deleted. Every other one must go soon: two folds
+//! differ by few masked updates, and while no majority stores one, each further body leaves another on the disk.
+
+use crate::{BlobRef, state::Fold};
+
+/// A leader that requests a fold has abandoned its earlier ones, except for the base. Requests can be
+/// reordered, so this many of those are kept all the same.
+const KEPT_UNLOGGED_COUNT: usize = 2;
+
+/// One fold of one round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredFold {
+    /// The round.
+    pub round: u64,
+    /// The fold.
+    pub fold: Fold,
+}
+
+impl StoredFold {
+    /// Returns the round and the participant count, which order the folds.
+    pub fn get_position(&self) -> (u64, u32) {
+        (self.round, self.fold.participant_count)
+    }
+}
+
+/// The folds on one coordinator's disk.
+#[derive(Debug)]
+pub struct FoldRetention {
+    /// The latest write is last.
+    stored: Vec<StoredFold>,
+}
+
+impl FoldRetention {
+    /// Starts with the folds of earlier processes, in any order.
+    pub fn new(mut stored: Vec<StoredFold>) -> Self {
+        stored.sort_by_key(StoredFold::get_position);
+        Self { stored }
+    }
+
+    /// Returns whether `fold` is on the disk.
+    pub fn has_fold(&self, fold: StoredFold) -> bool {
+        self.stored.contains(&fold)
+    }
+
+    /// Notes that the write of `fold` has ended.
+    pub fn record_write(&mut self, fold: StoredFold) {
+        self.stored.push(fold);
+    }
+
+    /// Removes and returns the folds of the rounds before `round`, and those with fewer participants than its
+    /// `logged` one. Both only advance, so they may come from a state that lags.
+    pub fn take_superseded(&mut self, round: u64, logged: Option<Fold>) -> Vec<StoredFold> {
+        let position = (round, logged.map_or(0, |it| it.participant_count));
+        Vec::from_iter((self.stored).extract_if(.., |it| it.get_position() < position))
+    }
+
+    /// Lists the folds that seem abandoned when `next` is to be written on top of `base`. `logged` may lag, as it
+    /// does after a power loss, so the list can include the latest fold in the log.
+    pub fn list_candidates(
+        &self,
+        next: StoredFold,
+        base: Option<BlobRef>,
+        logged: Option<Fold>,
+    ) -> Vec<StoredFold> {
+        let logged = logged.map(|it| it.masked_sum);
+        let needed = [base, logged, Some(next.fold.masked_sum)];
+        let unlogged = (self.stored.iter().copied())
+            .filter(|it| it.round == next.round && !needed.contains(&Some(it.fold.masked_sum)));
+        unlogged.rev().skip(KEPT_UNLOGGED_COUNT).collect()
+    }
+
+    /// Removes and returns the `candidates` that are abandoned, and forgets `next` until its write has ended. Unless
+    /// there are no candidates, `logged` must have been read after a read barrier that began after they were listed.
+    pub fn take_abandoned(
+        &mut self,
+        next: StoredFold,
+        candidates: &[StoredFold],
+        logged: Option<Fold>,
+    ) -> Vec<StoredFold> {
+        self.stored.retain(|&it| it != next);
+        let sums = candidates.iter().map(|it| it.fold.masked_sum);
+        let sums = Vec::from_iter(sums.filter(|&sum| Some(sum) != logged.map(|it| it.masked_sum)));
+        Vec::from_iter((self.stored).extract_if(.., |it| sums.contains(&it.fold.masked_sum)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
+
+    use super::*;
+
+    /// A leader requests folds and recounts, of which some reach the log. The applied state lags, and a power loss
+    /// moves it back and shuffles the directory.
+    #[test]
+    fn logged_fold_is_never_deleted_and_unlogged_ones_are_bounded() {
+        let mut endangered_count = 0;
+        for seed in 0..500 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let (mut retention, mut log) = (FoldRetention::new(Vec::new()), vec![None::<Fold>]);
+            let mut applied_index = 0;
+            for step in 0..100_u32 {
+                let logged = *log.last().unwrap();
+                match rng.random_range(0..10) {
+                    0 => {
+                        applied_index = rng.random_range(0..=applied_index);
+                        retention.stored.shuffle(&mut rng);
+                        retention = FoldRetention::new(retention.stored);
+                    }
+                    1 => applied_index = rng.random_range(applied_index..log.len()),
+                    2 => drop(retention.take_superseded(1, log[applied_index])),
+                    _ => {
+                        let logged_count = logged.map_or(0, |it| it.participant_count);
+                        let fold = Fold {
+                            participant_count: logged_count + rng.random_range(0..4),
+                            masked_sum: BlobRef::compute(&step.to_le_bytes()),
+                        };
+                        let next = StoredFold { round: 1, fold };
+                        let base = logged.filter(|_| rng.random()).map(|it| it.masked_sum);
+                        let candidates = retention.list_candidates(next, base, log[applied_index]);
+                        if !candidates.is_empty() {
+                            applied_index = log.len() - 1;
+                        }
+                        endangered_count +=
+                            usize::from((candidates.iter()).any(|it| Some(it.fold) == logged));
+                        retention.take_abandoned(next, &candidates, log[applied_index]);
+                        retention.record_write(next);
+                        log.extend(rng.random_bool(0.2).then_some(Some(fold)));
+                    }
+                }
+                let logged = log.last().unwrap();
+                let is_kept =
+                    logged.is_none_or(|fold| retention.has_fold(StoredFold { round: 1, fold }));
+                assert!(is_kept, "seed {seed}");
+                // The base, the applied fold and the new one are kept too.
+                assert!(
+                    retention.stored.len() <= KEPT_UNLOGGED_COUNT + 3,
+                    "seed {seed}"
+                );
+            }
+        }
+        assert!(endangered_count > 0);
+    }
+}
