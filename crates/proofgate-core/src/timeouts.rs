@@ -2,13 +2,19 @@
 //! round trip between coordinators. Their relations are asserted here.
 
 mod calls;
+mod election;
+mod estimate;
 
 use std::{
     collections::VecDeque,
     time::{Duration, Instant},
 };
 
-pub use self::calls::*;
+pub use self::{
+    calls::*,
+    election::ElectionTimer,
+    estimate::{AdaptiveTimeout, Backoff},
+};
 use crate::RoundSettings;
 pub use crate::settings::MIN_SILENCE_TIMEOUT;
 
@@ -31,8 +37,6 @@ pub const QUIET_POLL_INTERVAL: Duration = Duration::from_secs(3);
 pub const SLOW_COORDINATOR_DELAY: Duration = Duration::from_millis(200);
 /// A leader hands over once it has been slow for this long.
 pub const HANDOVER_DELAY: Duration = Duration::from_millis(400);
-/// The followers refuse the Raft messages of a leader that has resigned for this long, or until another is elected.
-pub const RESIGNATION_DURATION: Duration = Duration::from_secs(3);
 /// No leader hands over earlier after its election, in case leading is what makes it slow.
 pub const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(5);
 /// A holder whose copies are behind by this much is slow, unless most are.
@@ -123,6 +127,8 @@ const MIN_PREFETCH_DELAY: Duration = Duration::from_millis(100);
 pub struct Timeouts {
     /// The round trip, at most [`MAX_ROUND_TRIP`].
     pub round_trip: Duration,
+    /// The timeout of a commit, which the leader measures.
+    pub commit: Duration,
     /// The most that one tick advances round time. A longer tick is an outage.
     pub max_tick: Duration,
     /// The wait at the deadline for a coordinator to log the headers that it has received.
@@ -148,6 +154,7 @@ impl Timeouts {
         };
         let timeouts = Self {
             round_trip,
+            commit: COMMIT_TIMEOUT,
             max_tick: derive(1_000, 6),
             header_flush: derive(350, 4),
             slow_header: derive(750, 6),

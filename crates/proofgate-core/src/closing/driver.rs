@@ -10,20 +10,17 @@ use super::{
 use crate::{
     Principal, SubmissionId,
     state::{Attempt, AttemptStatus, ExtensionCause, Phase, Round, RoundCommand, Tick},
-    timeouts::{
-        COMMIT_TIMEOUT, QUIET_MARGIN, QUIET_TICK_INTERVAL, TICK_INTERVAL, compute_stall_timeout,
-    },
+    timeouts::{QUIET_MARGIN, QUIET_TICK_INTERVAL, TICK_INTERVAL, compute_stall_timeout},
 };
 
 /// Waits go to every node with every view, so only the first ones are listed.
 const MAX_LISTED_WAITS: usize = 16;
 
-/// A longer time between two ticks is an outage, since a commit times out earlier.
-const MIN_OUTAGE_GAP: Duration = COMMIT_TIMEOUT.saturating_add(TICK_INTERVAL);
-
 /// The leader's clock for one round, from the majority's signatures on its announcement to its end.
 pub struct RoundDriver {
     last_tick_at: Duration,
+    /// The timeout of the latest tick's commit. A longer time until the next tick is an outage.
+    commit_timeout: Option<Duration>,
     /// Set until the first tick of a leader that took over during the round.
     is_new_term: bool,
     /// Set from the sign of an outage until the next tick: a failed commit, or no majority that answers.
@@ -80,6 +77,7 @@ impl RoundDriver {
     pub fn new(now: Duration) -> Self {
         Self {
             last_tick_at: now,
+            commit_timeout: None,
             is_new_term: false,
             has_seen_outage: false,
             is_recovering: false,
@@ -197,8 +195,10 @@ impl RoundDriver {
         let (timeouts, is_new_term) = (health.timeouts, std::mem::take(&mut self.is_new_term));
         let has_seen_outage = std::mem::take(&mut self.has_seen_outage);
         // A shorter gap can be the usual time of a commit on slow disks, which must not stop the round.
+        let commit_timeout = self.commit_timeout.replace(timeouts.commit);
+        let outage_gap = commit_timeout.unwrap_or(timeouts.commit) + TICK_INTERVAL;
         self.is_recovering =
-            has_seen_outage || is_new_term || measured > MIN_OUTAGE_GAP.max(timeouts.max_tick);
+            has_seen_outage || is_new_term || measured > outage_gap.max(timeouts.max_tick);
         let elapsed = measured.min(timeouts.max_tick);
         let is_overloaded =
             self.deadline

@@ -14,7 +14,7 @@ pub const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 pub const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout of a heartbeat. The leader's view is stale once it is this old.
 pub const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
-/// The timeout of a call that a peer answers after a write to its log or to its signer's record.
+/// The least timeout of a call that a peer answers after a write to its log or to its signer's record.
 pub const COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// An upload waits this long for its admission, and for its batch. That outlasts an election, so a new
 /// leader makes no bank upload again.

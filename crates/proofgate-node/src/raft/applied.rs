@@ -13,15 +13,16 @@ use proofgate_core::{
     BankId, CoordinatorId, Principal,
     closing::TickTotals,
     state::{Changes, ClusterState, Command, Phase, Round, RoundCommand, Subject},
-    timeouts::{CATCH_UP_TIMEOUT, Timeouts},
+    timeouts::Timeouts,
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Endpoint, Status};
 use tokio::{
     sync::{Notify, futures::Notified, watch},
-    time::{Instant, timeout},
+    time::Instant,
 };
 
+use super::timers::CommitTimer;
 use crate::monitor::Monitor;
 
 /// Thousands of banks wait at once, so an entry wakes only the shards of the banks that it concerns.
@@ -51,6 +52,7 @@ pub(crate) struct AppliedState {
     pub(super) tick_totals: Mutex<TickTotals>,
     /// Receives the alarms for invalid commands, once the replica has started.
     pub(super) monitor: OnceLock<Arc<Monitor>>,
+    pub(super) commit_timer: CommitTimer,
 }
 
 impl AppliedState {
@@ -66,6 +68,7 @@ impl AppliedState {
             clock_index: AtomicU64::new(index),
             tick_totals: Mutex::default(),
             monitor: OnceLock::new(),
+            commit_timer: CommitTimer::default(),
         }
     }
 
@@ -145,12 +148,8 @@ impl AppliedState {
 
     pub async fn wait_for_index(&self, index: u64) -> Result<(), Status> {
         let mut indexes = self.index.subscribe();
-        let is_applied = timeout(
-            CATCH_UP_TIMEOUT,
-            indexes.wait_for(|&applied| applied >= index),
-        )
-        .await
-        .is_ok();
+        let wait = indexes.wait_for(|&applied| applied >= index);
+        let is_applied = self.commit_timer.limit_wait(wait).await.is_some();
         is_applied.then_some(()).ok_or_else(|| {
             Status::unavailable(format!(
                 "this coordinator has not applied log index {index} yet"

@@ -1,90 +1,150 @@
-//! Starts an election as soon as a silent leader's lease has expired, and backs off after failed ones.
+//! Runs elections by the replica's [`ElectionTimer`](proofgate_core::timeouts::ElectionTimer).
 //!
-//! openraft ties the lease to its longest election timeout, and a follower waits for both in turn. The
-//! lease must cover two round trips between distant coordinators, so that timer alone would take
-//! almost twice `election_timeout`. It still repeats an election that has failed, but its timeout never
-//! grows, so each election would interrupt the previous one while votes are slow to store.
+//! openraft's own timers are fixed at its start, so they are set to the longest lease, and a replica whose timer
+//! has expired ends openraft's lease itself. No read relies on a lease, so this affects only liveness.
+//!
+//! Raft's transfer of leadership needs the successor to receive the leader's whole log, which a full link prevents.
+//! A leader that resigns therefore asks its followers to treat it as dead. The request is a transfer to itself.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, ops::Range, sync::Arc};
 
-use openraft::async_runtime::WatchReceiver;
-use tokio::time::timeout;
+use futures::future::join_all;
+use openraft::{
+    RaftNetworkFactory,
+    async_runtime::WatchReceiver,
+    network::{RPCOption, RaftNetworkV2},
+    raft::{TransferLeaderRequest, VoteResponse},
+};
+use proofgate_core::{CoordinatorId, timeouts::ElectionTimer};
+use proofgate_transport::Status;
+use tokio::time::{sleep, timeout};
 
-use super::{LogId, Replica, log_store::VoteWrite};
+use super::{RaftTypes, Replica, Vote, log_store::VoteWrite};
+use crate::{node::to_retry, rpc::RaftVote};
 
-/// The delay after the lease. Its start lets the other followers' leases expire too.
-const DELAY_RANGE_MS: std::ops::Range<u64> = 50..200;
-/// From one write of a vote until the winner's first entry, an election takes this many further writes in turn.
-const ELECTION_WRITE_COUNT: u32 = 4;
-const MAX_DOUBLING_COUNT: u64 = 4;
+/// The delay from the expiry to an election, as a share of the lease. The other followers' timers expire meanwhile.
+const DELAY_SHARES: Range<f64> = 0.03..0.2;
+/// A pre-vote fails while a voter's timer runs. It is repeated after this share of the lease, and the delay.
+const RETRY_SHARE: f64 = 0.15;
 
 impl Replica {
     pub async fn run_elections(self: Arc<Self>) -> Infallible {
         tokio::select! {
-            never = self.watch_leader() => never,
-            never = self.back_off_elections() => never,
+            never = self.record_vote_writes() => never,
+            never = self.start_elections() => never,
         }
     }
 
-    /// Starts a pre-vote, unless elections are backing off. It changes nothing while a majority hears from a leader.
-    pub(super) async fn start_election(&self) {
-        if self.raft.runtime_config().is_elect_enabled() {
-            _ = self.raft.trigger().elect(true).await;
-        }
-    }
-
-    async fn watch_leader(&self) -> Infallible {
-        let mut appends = self.appends.subscribe();
-        loop {
-            _ = appends.changed().await;
-            let delay = Duration::from_millis(rand::random_range(DELAY_RANGE_MS));
-            let silence = self.node.config.election_timeout + delay;
-            while timeout(silence, appends.changed()).await.is_ok() {}
-            self.start_election().await;
-        }
-    }
-
-    /// After each write of the vote, starts no election until that term has had the time to commit an entry.
-    async fn back_off_elections(&self) -> Infallible {
+    async fn record_vote_writes(&self) -> Infallible {
         let mut writes = self.log.subscribe_to_vote_writes();
-        _ = writes.changed().await;
         loop {
-            let write = *writes.borrow_and_update();
-            self.raft.runtime_config().elect(false);
-            let resume = async {
-                self.wait_for_backoff(write).await;
-                self.raft.runtime_config().elect(true);
-                std::future::pending().await
-            };
-            tokio::select! {
-                _ = writes.changed() => {}
-                never = resume => return never,
-            }
+            _ = writes.changed().await;
+            let VoteWrite { term, duration } = *writes.borrow_and_update();
+            self.network
+                .timer
+                .update_timer(|timer, now| match duration {
+                    None => timer.start_vote_write(),
+                    Some(duration) => timer.finish_vote_write(term, duration, now),
+                });
         }
     }
 
-    async fn wait_for_backoff(&self, VoteWrite { term, duration }: VoteWrite) {
-        let Some(write_duration) = duration else {
-            return std::future::pending().await;
+    async fn start_elections(&self) -> Infallible {
+        self.claims.wait_until_checked().await;
+        let timer = &self.network.timer;
+        loop {
+            timer.wait_until_expired().await;
+            sleep(timer.get_lease().mul_f64(rand::random_range(DELAY_SHARES))).await;
+            if timer.is_expired() && !self.raft.is_leader() {
+                self.end_lease().await;
+                _ = self.raft.trigger().elect(true).await;
+            }
+            sleep(timer.get_lease().mul_f64(RETRY_SHARE)).await;
+        }
+    }
+
+    /// Makes openraft grant and request votes, although it has heard from a leader within its own lease.
+    async fn end_lease(&self) {
+        let vote = self.get_vote();
+        let leader = vote.leader_id.node_id;
+        if leader != self.get_raft_id() {
+            let request = TransferLeaderRequest::new(vote, leader, None);
+            _ = self.raft.handle_transfer_leader(request).await;
+        }
+    }
+
+    /// Answers a request for a vote. While the timer runs, openraft's lease refuses a vote, but not in a term without a leader.
+    pub(super) async fn answer_candidate(
+        &self,
+        candidate: CoordinatorId,
+        RaftVote {
+            request,
+            is_pre_vote,
+            ..
+        }: RaftVote,
+    ) -> Result<VoteResponse<RaftTypes>, Status> {
+        self.check_not_resigned(candidate)?;
+        let is_expired = self.network.timer.is_expired();
+        // With a hung log, the candidate would depose the leader with the promise of a vote that cannot be stored.
+        if is_pre_vote && (!is_expired || self.is_log_hung()) {
+            return Ok(VoteResponse::new(self.get_vote(), None, false));
+        }
+        if is_expired {
+            self.end_lease().await;
+        }
+        let response = match is_pre_vote {
+            true => self.raft.pre_vote(request).await,
+            false => self.raft.vote(request).await,
         };
-        let get_term = |log_id: Option<LogId>| log_id.map_or(0, |it| it.leader_id.term);
-        let applied_term = get_term(self.raft.metrics().borrow_watched().last_applied);
-        let failed_term_count = term.saturating_sub(applied_term + 1);
-        let backoff = failed_term_count
-            .checked_sub(1)
-            .map_or(Duration::ZERO, |count| {
-                self.node.config.election_timeout / 2 * (1 << count.min(MAX_DOUBLING_COUNT))
+        response.map_err(to_retry)
+    }
+
+    /// Records a message of the `leader` with `vote`, and fails if it has resigned.
+    pub(super) fn record_leader_message(
+        &self,
+        leader: CoordinatorId,
+        vote: &Vote,
+    ) -> Result<(), Status> {
+        let (sender, is_current) = ((leader, vote.leader_id.term), *vote >= self.get_vote());
+        (self.network.timer)
+            .update_timer(|timer, now| timer.record_message(sender, is_current, now));
+        self.check_not_resigned(leader)
+    }
+
+    /// Asks the other voters to elect another leader, and returns once they would follow this one again.
+    pub async fn resign(&self) {
+        let (own_id, membership) = (self.get_raft_id(), self.get_membership());
+        let request = &TransferLeaderRequest::new(self.get_vote(), own_id, None);
+        let duration = (self.network.timer).inspect_timer(ElectionTimer::get_resignation_duration);
+        let mut calls = Vec::new();
+        for (&raft_id, owner) in membership.nodes().filter(|(id, _)| **id != own_id) {
+            let mut connection = self.network.clone().new_client(raft_id, owner).await;
+            calls.push(async move {
+                connection
+                    .transfer_leader(request.clone(), RPCOption::new(duration))
+                    .await
             });
-        let backoff = backoff
-            .max(write_duration.min(self.node.config.election_timeout * 2) * ELECTION_WRITE_COUNT);
-        let wait = self
-            .raft
-            .wait(Some(backoff.mul_f64(rand::random_range(1.0..2.0))));
-        _ = wait
-            .metrics(
-                |it| get_term(it.last_applied) >= term,
-                "an entry of the term",
-            )
-            .await;
+        }
+        _ = tokio::join!(timeout(duration, join_all(calls)), sleep(duration));
+    }
+
+    /// Starts to refuse the messages of `leader`, if `vote` is the one that this replica follows.
+    pub(super) fn accept_resignation(&self, leader: CoordinatorId, vote: &Vote) {
+        if *vote == self.get_vote() {
+            (self.network.timer).update_timer(|timer, now| timer.record_resignation(leader, now));
+        }
+    }
+
+    fn check_not_resigned(&self, sender: CoordinatorId) -> Result<(), Status> {
+        match (self.network.timer).inspect_timer(|timer, now| timer.has_resigned(sender, now)) {
+            true => Err(to_retry(format!(
+                "coordinator {sender} has resigned as the leader"
+            ))),
+            false => Ok(()),
+        }
+    }
+
+    fn get_vote(&self) -> Vote {
+        self.raft.server_metrics().borrow_watched().vote
     }
 }

@@ -13,7 +13,7 @@ use proofgate_core::{
     timeouts::{BATCH_INTERVAL, compute_entry_interval},
 };
 
-use super::{AppliedState, forwarder::commit_as_leader, state_machine::Raft};
+use super::forwarder::Forwarder;
 use crate::{
     batcher::{Batcher, PIPELINE_DEPTH},
     failpoint,
@@ -28,11 +28,10 @@ pub(super) type EntryQueue = Batcher<Vec<Command>, u64>;
 
 /// Starts the queue. Every decision passes through it, and it moves the acceptances among them to `acceptances`.
 pub(super) fn start_entry_queue(
-    raft: Raft,
-    applied: Arc<AppliedState>,
+    forwarder: Arc<Forwarder>,
     acceptances: Arc<Mutex<AcceptanceQueue>>,
 ) -> EntryQueue {
-    let state = applied.clone();
+    let (state, applied) = (forwarder.applied.clone(), forwarder.applied.clone());
     let defer_acceptances = move |mut command| {
         if matches!(command, Command::Batch(_) | Command::Round(..))
             && !failpoint::trigger("defer_acceptances")
@@ -52,11 +51,11 @@ pub(super) fn start_entry_queue(
     let commit = move |proposals: Vec<Vec<_>>| {
         let commands = proposals.into_iter().flatten().map(&defer_acceptances);
         let commands = SubmissionBatch::merge_commands(commands);
-        let (raft, commit_duration) = (raft.clone(), commit_duration.clone());
+        let (forwarder, commit_duration) = (forwarder.clone(), commit_duration.clone());
         async move {
             let (mut log_index, start) = (0, Instant::now());
             for entry in split_commands(commands) {
-                log_index = commit_as_leader(raft.clone(), entry).await?;
+                log_index = forwarder.commit_as_leader(entry).await?;
             }
             *commit_duration.lock() = start.elapsed();
             Ok(log_index)

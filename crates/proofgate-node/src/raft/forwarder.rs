@@ -1,20 +1,19 @@
 //! Proposals and linearizable reads, which run on the leader whichever coordinator starts them.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use openraft::{
-    ReadPolicy,
+    Instant as _, ReadPolicy,
     async_runtime::WatchReceiver,
     errors::{ClientWriteError, LinearizableReadError, RaftError},
 };
-use proofgate_core::{
-    state::Command,
-    timeouts::{COMMIT_TIMEOUT, LEADER_TIMEOUT},
-};
+use proofgate_core::{state::Command, timeouts::LEADER_TIMEOUT};
 use proofgate_transport::{Client, Endpoint, Rpc, Status};
 use tokio::time::timeout;
 
-use super::{AppliedState, CommandBatch, RaftTypes, state_machine::Raft};
+use super::{
+    AppliedState, CommandBatch, RaftTypes, state_machine::Raft, timers::SharedElectionTimer,
+};
 use crate::node::{relay_status, to_retry};
 
 const NOT_LEADER: &str = "this coordinator is not the leader";
@@ -24,6 +23,7 @@ pub(super) struct Forwarder {
     pub raft: Raft,
     pub client: Client,
     pub applied: Arc<AppliedState>,
+    pub timer: SharedElectionTimer,
 }
 
 impl Forwarder {
@@ -31,7 +31,7 @@ impl Forwarder {
     pub async fn run_on_leader<R, F>(
         self: Arc<Self>,
         request: R,
-        run_locally: impl FnOnce(Raft, R) -> F,
+        run_locally: impl FnOnce(Arc<Self>, R) -> F,
     ) -> Result<u64, Status>
     where
         R: Rpc<Response = u64>,
@@ -43,10 +43,19 @@ impl Forwarder {
             .flatten();
         let (leader_id, endpoint) = leader.ok_or_else(|| to_retry("no leader is elected"))?;
         let index = if leader_id == *self.raft.node_id() {
-            run_locally(self.raft.clone(), request).await?
+            run_locally(self.clone(), request).await?
         } else {
+            let client = self.client.clone();
+            let call = async move {
+                client
+                    .call(&endpoint, request, Duration::MAX)
+                    .await
+                    .map_err(relay_status)
+            };
             tokio::select! {
-                result = self.client.call(&endpoint, request, COMMIT_TIMEOUT) => result.map_err(relay_status)?,
+                result = self.applied.commit_timer.measure_wait(call) => {
+                    result.ok_or_else(|| to_retry("the leader did not answer in time"))??
+                }
                 _ = self.wait_for_other_leader(Some(leader_id)) => return Err(to_retry("the leader changed")),
             }
         };
@@ -63,28 +72,44 @@ impl Forwarder {
             metrics.changed().await.ok()?;
         }
     }
-}
 
-/// Commits `commands` as one entry, and returns its log index.
-pub(super) async fn commit_as_leader(raft: Raft, commands: Vec<Command>) -> Result<u64, Status> {
-    let response = timeout(
-        COMMIT_TIMEOUT,
-        raft.client_write(CommandBatch::Current(commands)),
-    )
-    .await
-    .map_err(|_| to_retry("no majority stored the log entry in time"))?
-    .map_err(describe_write_error)?;
-    Ok(response.log_id.index)
-}
+    /// Returns whether this coordinator leads and a majority has answered it within the lease.
+    pub fn has_quorum(&self) -> bool {
+        let last_acknowledged = self.raft.metrics().borrow_watched().last_quorum_acked;
+        last_acknowledged
+            .is_some_and(|instant| instant.into_inner().elapsed() < self.timer.get_lease())
+    }
 
-/// Returns the log index that a linearizable read must wait for.
-pub(super) async fn get_read_index(raft: Raft) -> Result<u64, Status> {
-    let confirmation = raft.ensure_linearizable(ReadPolicy::ReadIndex);
-    let log_id = timeout(COMMIT_TIMEOUT, confirmation)
-        .await
-        .map_err(|_| to_retry(NO_MAJORITY))?
-        .map_err(describe_read_error)?;
-    Ok(log_id.index())
+    /// Gives a leader whose majority is late another lease. Its entries would only lengthen a log that cannot commit.
+    async fn wait_for_quorum(&self) -> Result<(), Status> {
+        let mut metrics = self.raft.metrics();
+        let wait = async {
+            while self.raft.is_leader() && !self.has_quorum() && metrics.changed().await.is_ok() {}
+        };
+        (timeout(self.timer.get_lease(), wait).await).map_err(|_| to_retry(NO_MAJORITY))
+    }
+
+    /// Commits `commands` as one entry, and returns its log index.
+    pub async fn commit_as_leader(&self, commands: Vec<Command>) -> Result<u64, Status> {
+        self.wait_for_quorum().await?;
+        let raft = self.raft.clone();
+        let write = async move { raft.client_write(CommandBatch::Current(commands)).await };
+        let response = (self.applied.commit_timer.measure_wait(write).await)
+            .ok_or_else(|| to_retry("no majority stored the log entry in time"))?
+            .map_err(describe_write_error)?;
+        Ok(response.log_id.index)
+    }
+
+    /// Returns the log index that a linearizable read must wait for.
+    pub async fn get_read_index(self: Arc<Self>) -> Result<u64, Status> {
+        self.wait_for_quorum().await?;
+        let raft = self.raft.clone();
+        let confirmation = async move { raft.ensure_linearizable(ReadPolicy::ReadIndex).await };
+        let log_id = (self.applied.commit_timer.measure_wait(confirmation).await)
+            .ok_or_else(|| to_retry(NO_MAJORITY))?
+            .map_err(describe_read_error)?;
+        Ok(log_id.index())
+    }
 }
 
 /// Banks and operators see this status, so it omits Raft ids and openraft's `Debug` output.

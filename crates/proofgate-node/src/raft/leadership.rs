@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use openraft::{Instant as _, ServerState, async_runtime::WatchReceiver};
-use proofgate_core::{CoordinatorId, timeouts::LEADER_TIMEOUT};
+use openraft::{ServerState, async_runtime::WatchReceiver};
+use proofgate_core::{CoordinatorId, timeouts::COMMIT_TIMEOUT};
 
 use super::{Replica, Vote, forwarder::find_leader};
 
@@ -22,14 +22,7 @@ impl Replica {
 
     /// Returns whether this coordinator leads and a majority has answered it recently.
     pub fn has_quorum(&self) -> bool {
-        if crate::failpoint::trigger("claim_quorum") {
-            return true;
-        }
-        let last_acknowledged = self.raft.metrics().borrow_watched().last_quorum_acked;
-        last_acknowledged.is_some_and(|instant| {
-            instant.into_inner().elapsed()
-                < Duration::from_millis(self.raft.config().election_timeout_max)
-        })
+        crate::failpoint::trigger("claim_quorum") || self.forwarder.has_quorum()
     }
 
     /// Waits until the vote with which this coordinator leads, if any, differs from `known`.
@@ -68,12 +61,24 @@ impl Replica {
 
     /// Stops appending, and has the voter `successor` start an election once it has stored the whole log.
     pub async fn transfer_leadership(&self, successor: u64) {
-        if self.raft.trigger().transfer_leader(successor).await.is_ok() {
-            _ = self
-                .raft
-                .wait(Some(LEADER_TIMEOUT))
-                .current_leader(successor, "handing over leadership")
-                .await;
+        // The successor writes its log and its vote, and the voters theirs. Any of them may be slow.
+        let limit = match self.has_quorum() {
+            true => self.get_commit_timeout() - COMMIT_TIMEOUT + self.network.timer.get_lease() * 2,
+            false => Duration::ZERO,
+        };
+        _ = self.raft.trigger().transfer_leader(successor).await;
+        let own_id = self.get_raft_id();
+        let wait = self.raft.wait(Some(limit));
+        let election = wait.metrics(
+            |it| it.current_leader.is_some_and(|id| id != own_id),
+            "a successor",
+        );
+        if election.await.is_err() {
+            tracing::warn!(
+                successor,
+                ?limit,
+                "no other coordinator has taken over as the leader"
+            );
         }
     }
 }

@@ -269,6 +269,11 @@ impl LogStore {
         change: Change,
         on_durable: impl FnOnce(io::Result<()>) + Send + 'static,
     ) -> io::Result<()> {
+        let (timer, start) = (self.applied.commit_timer.clone(), Instant::now());
+        let on_durable = move |result| {
+            timer.record_completion(start);
+            on_durable(result);
+        };
         let write = Write {
             change,
             committed: self.find_hint(),

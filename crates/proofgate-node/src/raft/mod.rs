@@ -20,7 +20,6 @@ mod open_error;
 mod progress;
 mod record_file;
 mod replica;
-mod resignation;
 mod restart;
 mod rollback_check;
 mod routes;
@@ -29,6 +28,7 @@ mod snapshot;
 mod state_machine;
 #[cfg(test)]
 mod tests;
+mod timers;
 mod types;
 mod write_claims;
 mod write_counter;

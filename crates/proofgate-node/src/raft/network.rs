@@ -3,7 +3,11 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, Stream, StreamExt, future, future::BoxFuture, stream::BoxStream};
+use futures::{
+    FutureExt, Stream, StreamExt,
+    future::{self, BoxFuture},
+    stream::{BoxStream, FuturesUnordered},
+};
 use openraft::{
     RaftNetworkFactory,
     errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
@@ -13,14 +17,17 @@ use openraft::{
         TransferLeaderResponse, VoteRequest, VoteResponse,
     },
 };
-use proofgate_core::timeouts::COMMIT_TIMEOUT;
 use proofgate_transport::{Client, Endpoint, Rpc, Status, split_into_chunks};
-use tokio::sync::Semaphore;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use super::{
     DiskOwner, RaftTypes, Vote, WriteClaim,
     log_store::MAX_APPEND_BYTES,
     message_check::{check_append_response, check_term},
+    timers::SharedElectionTimer,
     types::{Snapshot, estimate_entry_bytes},
     write_claims::WriteClaims,
 };
@@ -37,10 +44,14 @@ type AppendOutcome = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
 
 #[derive(Clone)]
 pub(super) struct Network {
-    pub client: Client,
-    /// Transfers of leadership have their own connections, so that they do not wait behind a backlog of entries.
-    pub election_client: Client,
+    pub append_client: Client,
+    /// Heartbeats and elections have their own connections, so that they do not wait behind a backlog of entries.
+    pub control_client: Client,
+    pub snapshot_client: Client,
     pub claims: Arc<WriteClaims>,
+    pub timer: SharedElectionTimer,
+    /// The longest lease, after which no answer to a heartbeat or in an election matters.
+    pub control_timeout: Duration,
 }
 
 impl RaftNetworkFactory<RaftTypes> for Network {
@@ -48,9 +59,7 @@ impl RaftNetworkFactory<RaftTypes> for Network {
 
     async fn new_client(&mut self, target: u64, owner: &DiskOwner) -> Connection {
         Connection {
-            client: self.client.clone(),
-            election_client: self.election_client.clone(),
-            claims: self.claims.clone(),
+            network: self.clone(),
             target,
             endpoint: owner.to_endpoint(),
         }
@@ -58,9 +67,7 @@ impl RaftNetworkFactory<RaftTypes> for Network {
 }
 
 pub(super) struct Connection {
-    client: Client,
-    election_client: Client,
-    claims: Arc<WriteClaims>,
+    network: Network,
     target: u64,
     endpoint: Endpoint,
 }
@@ -68,9 +75,12 @@ pub(super) struct Connection {
 impl Connection {
     fn create_envelope(&self) -> Envelope {
         Envelope {
-            sender: self.claims.issue_claim(),
+            sender: self.network.claims.issue_claim(),
             target: self.target,
-            target_claim: self.claims.find_claim(self.endpoint.principal, self.target),
+            target_claim: self
+                .network
+                .claims
+                .find_claim(self.endpoint.principal, self.target),
         }
     }
 
@@ -79,7 +89,9 @@ impl Connection {
         result: Result<(T, WriteClaim), Status>,
     ) -> Result<T, Unreachable<RaftTypes>> {
         let (response, claim) = result.map_err(|status| Unreachable::new(&status))?;
-        self.claims.record_claim(self.endpoint.principal, claim);
+        self.network
+            .claims
+            .record_claim(self.endpoint.principal, claim);
         Ok(response)
     }
 
@@ -87,13 +99,19 @@ impl Connection {
         &self,
         request: AppendEntriesRequest<RaftTypes>,
         is_pipelined: bool,
+        option: &RPCOption,
     ) -> AppendOutcome {
         let previous = request.prev_log_id;
         let last = (request.entries.last())
             .map(|entry| entry.log_id)
             .or(previous);
-        let request = RaftAppend(self.create_envelope(), request, is_pipelined);
-        let response = self.call(request).await?;
+        let response = if request.entries.is_empty() && !is_pipelined {
+            self.send_heartbeat(request, option.hard_ttl()).await?
+        } else {
+            // A slow disk would only get the same entries again, so the call fails when its connection is silent.
+            let request = RaftAppend(self.create_envelope(), request, is_pipelined);
+            (self.call(&self.network.append_client, request, Duration::MAX)).await?
+        };
         check_append_response(&response, previous, last)
             .map_err(|error| Unreachable::new(&error))?;
         Ok(match response {
@@ -103,6 +121,31 @@ impl Connection {
         })
     }
 
+    /// Sends `request` again in each `interval` without an answer. openraft has one heartbeat in flight, so a long
+    /// queue would space them by a round trip, and a stalled connection would stop them until it closes.
+    async fn send_heartbeat(
+        &self,
+        request: AppendEntriesRequest<RaftTypes>,
+        interval: Duration,
+    ) -> Result<AppendResponse, RPCError<RaftTypes>> {
+        self.network.claims.wait_until_checked().await;
+        let (start, mut calls) = (Instant::now(), FuturesUnordered::new());
+        loop {
+            calls.push(self.call_control(RaftAppend(
+                self.create_envelope(),
+                request.clone(),
+                false,
+            )));
+            if let Ok(Some(result)) = timeout(interval, calls.next()).await {
+                if result.is_ok() {
+                    (self.network.timer)
+                        .update_timer(|timer, now| timer.record_round_trip(start.elapsed(), now));
+                }
+                return result;
+            }
+        }
+    }
+
     async fn request_vote(
         &self,
         request: VoteRequest<RaftTypes>,
@@ -110,7 +153,7 @@ impl Connection {
     ) -> Result<VoteResponse<RaftTypes>, RPCError<RaftTypes>> {
         let envelope = self.create_envelope();
         let response = self
-            .call(RaftVote {
+            .call_control(RaftVote {
                 envelope,
                 request,
                 is_pre_vote,
@@ -120,16 +163,26 @@ impl Connection {
         Ok(response)
     }
 
-    async fn call<T, R: Rpc<Response = (T, WriteClaim)>>(
+    async fn call_control<T, R: Rpc<Response = (T, WriteClaim)>>(
         &self,
         request: R,
     ) -> Result<T, RPCError<RaftTypes>> {
-        self.claims.wait_until_checked().await;
-        Ok(self.open_response(
-            self.client
-                .call(&self.endpoint, request, COMMIT_TIMEOUT)
-                .await,
-        )?)
+        (self.call(
+            &self.network.control_client,
+            request,
+            self.network.control_timeout,
+        ))
+        .await
+    }
+
+    async fn call<T, R: Rpc<Response = (T, WriteClaim)>>(
+        &self,
+        client: &Client,
+        request: R,
+        timeout: Duration,
+    ) -> Result<T, RPCError<RaftTypes>> {
+        self.network.claims.wait_until_checked().await;
+        Ok(self.open_response(client.call(&self.endpoint, request, timeout).await)?)
     }
 }
 
@@ -139,16 +192,16 @@ impl RaftNetworkV2<RaftTypes> for Connection {
     async fn append_entries(
         &mut self,
         request: AppendEntriesRequest<RaftTypes>,
-        _: RPCOption,
+        option: RPCOption,
     ) -> AppendOutcome {
-        self.send_append(request, false).await
+        self.send_append(request, false, &option).await
     }
 
     /// Sends each request without waiting for the earlier ones, so that a commit takes one round trip.
     fn stream_append<'s, S>(
         &'s mut self,
         input: S,
-        _: RPCOption,
+        option: RPCOption,
     ) -> BoxFuture<'s, Result<BoxStream<'s, AppendOutcome>, RPCError<RaftTypes>>>
     where
         S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Send + Unpin + 'static,
@@ -162,9 +215,10 @@ impl RaftNetworkV2<RaftTypes> for Connection {
                 .sum::<usize>();
             let permit = (window.clone())
                 .acquire_many_owned(byte_count.clamp(1, MAX_BYTES_IN_FLIGHT) as u32);
+            let option = option.clone();
             permit.map(move |permit| async move {
                 let _permit = permit;
-                connection.send_append(request, index > 0).await
+                connection.send_append(request, index > 0, &option).await
             })
         };
         let responses = input.enumerate().then(admit).buffered(PIPELINE_DEPTH);
@@ -192,11 +246,7 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         request: TransferLeaderRequest<RaftTypes>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<RaftTypes>, RPCError<RaftTypes>> {
-        let request = RaftTransfer(self.create_envelope(), request);
-        let call = self
-            .election_client
-            .call(&self.endpoint, request, COMMIT_TIMEOUT);
-        Ok(self.open_response(call.await)?)
+        (self.call_control(RaftTransfer(self.create_envelope(), request))).await
     }
 
     async fn full_snapshot(
@@ -208,9 +258,10 @@ impl RaftNetworkV2<RaftTypes> for Connection {
     ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
         let request = RaftSnapshot(self.create_envelope(), vote, snapshot.meta);
         let chunks = split_into_chunks(snapshot.snapshot);
-        let upload = self
-            .client
-            .upload(&self.endpoint, request, chunks, SNAPSHOT_TIMEOUT);
+        let upload =
+            self.network
+                .snapshot_client
+                .upload(&self.endpoint, request, chunks, SNAPSHOT_TIMEOUT);
         let response = tokio::select! {
             result = upload => self.open_response(result)?,
             closed = cancel => return Err(closed.into()),

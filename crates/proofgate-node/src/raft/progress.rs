@@ -19,7 +19,7 @@ pub(crate) struct ReplicationTargets(BTreeMap<u64, (u64, Instant)>);
 impl Replica {
     /// Lists the Raft ids that acknowledge this leader's appends, and store each committed entry within [`NODE_LOST_TIMEOUT`].
     pub fn list_replicating_disks(&self, targets: &mut ReplicationTargets) -> BTreeSet<u64> {
-        let ack_timeout = NODE_DOWN_TIMEOUT + self.node.config.election_timeout;
+        let ack_timeout = NODE_DOWN_TIMEOUT + self.network.timer.get_lease();
         let (committed_index, metrics) = (self.applied.get_index(), self.raft.metrics());
         let (metrics, now) = (metrics.borrow_watched(), Instant::now());
         let mut raft_ids = BTreeSet::new();
@@ -38,15 +38,19 @@ impl Replica {
         raft_ids
     }
 
+    /// Returns whether the write in progress has lasted far longer than the recent ones.
+    pub(super) fn is_log_hung(&self) -> bool {
+        self.log.get_write_age() > self.get_commit_timeout()
+    }
+
     /// Raises an alarm while a write to the log does not complete.
     pub async fn watch_log_writes(self: Arc<Self>) -> Infallible {
         loop {
             sleep(COMMIT_TIMEOUT).await;
-            let age = self.log.get_write_age();
-            if age > COMMIT_TIMEOUT {
+            if self.is_log_hung() {
                 let message = format!(
                     "a write to the log has not completed for {} s; the disk hangs or is full",
-                    age.as_secs()
+                    self.log.get_write_age().as_secs()
                 );
                 self.node.monitor.raise_alarm("disk_error", message);
             }

@@ -11,18 +11,19 @@ use proofgate_core::{
     timeouts::{BATCH_INTERVAL, READ_INTERVAL, TICK_INTERVAL},
 };
 use proofgate_transport::{Client, Status};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::{
-    AppliedState, DiskOwner, Vote,
+    AppliedState, DiskOwner,
     config::{SNAPSHOT_ENTRIES, create_config},
     entry_queue::{EntryQueue, MAX_ENTRY_BYTES, start_entry_queue},
-    forwarder::{Forwarder, commit_as_leader, get_read_index},
+    forwarder::Forwarder,
     log_store::LogStore,
     network::Network,
     rollback_check::open_checked_disk,
     signatures::memoize_signatures,
     state_machine::Raft,
+    timers::SharedElectionTimer,
     write_claims::WriteClaims,
 };
 use crate::{
@@ -44,15 +45,13 @@ pub(crate) struct Replica {
     pub(super) log: LogStore,
     pub(super) node: Arc<Node>,
     pub(super) claims: Arc<WriteClaims>,
-    /// Changes with every AppendEntries that this replica has handled.
-    pub(super) appends: tokio::sync::watch::Sender<()>,
+    pub(super) forwarder: Arc<Forwarder>,
     /// The bytes of each ingest role's batches that are on their way into the log.
     pub proposed_bytes: PeerLimiter,
     pub batch_budget: parking_lot::Mutex<BatchBudget>,
     /// The acceptances that this coordinator has withheld from the log as its leader. No other lock is taken under this one.
     pub acceptances: Arc<parking_lot::Mutex<AcceptanceQueue>>,
     pub(super) network: Network,
-    pub(super) resignation: parking_lot::Mutex<Option<Resignation>>,
     entries: Arc<EntryQueue>,
     proposals: Batcher<Vec<Command>, u64>,
     reads: Batcher<(), u64>,
@@ -67,13 +66,16 @@ impl Replica {
         let applied = disk.state_machine.applied.clone();
         _ = applied.monitor.set(node.monitor.clone());
         let is_founding_voter = disk.is_founding_voter();
+        let config = Arc::new(create_config(node.config.election_timeout).validate()?);
         let network = Network {
             // A revoked voter learns of its revocation from the log. An evicted coordinator is no voter.
-            client: node.client.clone().with_blocklist(Default::default()),
-            election_client: Client::new(&node.identity, node.config.proxy.as_ref()),
+            append_client: node.client.clone().with_blocklist(Default::default()),
+            snapshot_client: node.sum_client.clone().with_blocklist(Default::default()),
+            control_client: Client::new(&node.identity, node.config.proxy.as_ref()),
             claims: claims.clone(),
+            timer: SharedElectionTimer::new(node.config.election_timeout),
+            control_timeout: Duration::from_millis(config.election_timeout_max),
         };
-        let config = Arc::new(create_config(node.config.election_timeout).validate()?);
         let raft = Raft::new(
             claims.get_raft_id(),
             config,
@@ -99,25 +101,23 @@ impl Replica {
             raft: raft.clone(),
             client: node.client.clone(),
             applied: applied.clone(),
+            timer: network.timer.clone(),
         });
-        let read_forwarder = forwarder.clone();
+        let (read_forwarder, write_forwarder) = (forwarder.clone(), forwarder.clone());
         let acceptances = Arc::<parking_lot::Mutex<_>>::default();
-        let entries = Arc::new(start_entry_queue(
-            raft.clone(),
-            applied.clone(),
-            acceptances.clone(),
-        ));
+        let entries = Arc::new(start_entry_queue(forwarder.clone(), acceptances.clone()));
         let own_entries = entries.clone();
         let forward = move |proposals: Vec<Vec<_>>| {
             let (request, entries) = (Propose(proposals.concat()), own_entries.clone());
-            (forwarder.clone()).run_on_leader(request, |_, Propose(commands)| async move {
+            (write_forwarder.clone()).run_on_leader(request, |_, Propose(commands)| async move {
                 entries.submit(commands).await
             })
         };
         let limits = (MAX_BATCH_PROPOSALS, PIPELINE_DEPTH);
         let proposals = Batcher::start(limits, || BATCH_INTERVAL / 2, forward);
         let read = move |_| {
-            (read_forwarder.clone()).run_on_leader(GetReadIndex, |raft, _| get_read_index(raft))
+            (read_forwarder.clone())
+                .run_on_leader(GetReadIndex, |forwarder, _| forwarder.get_read_index())
         };
         let reads = Batcher::start((usize::MAX, PIPELINE_DEPTH), || READ_INTERVAL, read);
         Ok(Arc::new(Self {
@@ -126,12 +126,11 @@ impl Replica {
             log: disk.log,
             node: node.clone(),
             claims,
-            appends: tokio::sync::watch::Sender::new(()),
+            forwarder,
             proposed_bytes: PeerLimiter::new(MAX_ENTRY_BYTES),
             batch_budget: parking_lot::Mutex::default(),
             acceptances,
             network,
-            resignation: parking_lot::Mutex::default(),
             entries,
             proposals,
             reads,
@@ -188,7 +187,7 @@ impl Replica {
 
     /// Commits `commands` at once as one entry, only if this coordinator is the leader.
     pub async fn commit_as_leader(&self, commands: Vec<Command>) -> Result<u64, Status> {
-        commit_as_leader(self.raft.clone(), commands).await
+        self.forwarder.commit_as_leader(commands).await
     }
 
     /// Waits until everything that was committed before the call is applied here.
@@ -215,6 +214,11 @@ impl Replica {
 
     pub fn is_disk_slow(&self) -> bool {
         self.log.is_slow()
+    }
+
+    /// Returns the timeout of a call that waits for writes to the coordinators' disks.
+    pub fn get_commit_timeout(&self) -> Duration {
+        self.applied.commit_timer.get_timeout()
     }
 
     pub fn get_raft_id(&self) -> u64 {
@@ -290,12 +294,4 @@ impl Replica {
             }
         }
     }
-}
-
-/// The latest resignation that this replica has received.
-#[derive(Clone, Copy)]
-pub(super) struct Resignation {
-    pub(super) leader: Principal,
-    pub(super) vote: Vote,
-    pub(super) received_at: Instant,
 }

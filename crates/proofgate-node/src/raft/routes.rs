@@ -9,15 +9,11 @@ use openraft::{
         AppendEntriesRequest, AppendError, SnapshotResponse, TransferLeaderResponse, VoteResponse,
     },
 };
-use proofgate_core::{
-    CoordinatorId, Principal, state::StateError, timeouts::COMMIT_TIMEOUT, v1::Upgrade,
-};
+use proofgate_core::{CoordinatorId, Principal, state::StateError, v1::Upgrade};
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
-use tokio::time::timeout;
 
 use super::{
     LogId, RaftTypes, Replica, SnapshotMeta, Vote, WriteClaim,
-    forwarder::get_read_index,
     message_check::{MessageError, check_append, check_snapshot_meta, check_upgraded, check_vote},
     snapshot::{StoredState, decode_received_snapshot},
     types::Snapshot,
@@ -58,7 +54,7 @@ async fn handle_transfer(
         .check_sender(&peer, envelope, request.from_leader())
         .await?;
     if *request.to_node_id() == envelope.sender.raft_id {
-        replica.accept_resignation(peer.principal, request);
+        replica.accept_resignation(CoordinatorId(peer.principal.id), request.from_leader());
         return Ok((Ok(()), replica.claims.issue_claim()));
     }
     replica.add_claim(replica.raft.handle_transfer_leader(request).await)
@@ -75,15 +71,15 @@ async fn handle_append(
     }
     // Calls on one connection can overtake each other, and Raft would take the gap for a conflict.
     if let Some(previous) = request.prev_log_id.filter(|_| is_pipelined) {
-        _ = timeout(COMMIT_TIMEOUT, replica.log.wait_for_index(previous.index)).await;
+        let wait = replica.log.wait_for_index(previous.index);
+        replica.applied.commit_timer.limit_wait(wait).await;
     }
     let _shared = replica.snapshot_install.read().await;
-    replica.check_not_resigned(peer.principal)?;
     check_append(&request, replica.get_committed_for(&request.vote))
         .and_then(|()| replica.check_log_space(&request))
         .map_err(|error| replica.refuse_message(&peer, error))?;
+    replica.record_leader_message(CoordinatorId(peer.principal.id), &request.vote)?;
     let result = replica.raft.append_entries(request).await;
-    replica.appends.send_replace(());
     replica.add_claim(result.map(|result| match result {
         Ok(log_id) => AppendResponse::Matched(log_id),
         Err(AppendError::Conflict { log_id, .. }) => AppendResponse::Conflict(log_id),
@@ -99,16 +95,9 @@ async fn handle_vote(
     replica
         .check_sender(&peer, vote.envelope, &vote.request.vote)
         .await?;
-    replica.check_not_resigned(peer.principal)?;
-    // The candidate would depose the leader with the promise of a vote that this disk cannot store.
-    if vote.is_pre_vote && replica.log.get_write_age() > COMMIT_TIMEOUT {
-        return Err(to_retry("a write to this coordinator's log hangs"));
-    }
-    replica.add_claim(if vote.is_pre_vote {
-        replica.raft.pre_vote(vote.request).await
-    } else {
-        replica.raft.vote(vote.request).await
-    })
+    let candidate = CoordinatorId(peer.principal.id);
+    let response = replica.answer_candidate(candidate, vote).await?;
+    Ok((response, replica.claims.issue_claim()))
 }
 
 async fn handle_snapshot(
@@ -286,7 +275,7 @@ impl Replica {
                 },
             )
             .route(self, |replica: Arc<Self>, _, GetReadIndex| {
-                get_read_index(replica.raft.clone())
+                replica.forwarder.clone().get_read_index()
             })
             .route(self, |replica: Arc<Self>, peer, join: Join| async move {
                 replica

@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use proofgate_core::{Principal, Role};
+use proofgate_core::{
+    Principal, Role,
+    timeouts::{CALL_TIMEOUT, COMMIT_TIMEOUT},
+};
+use proofgate_node::rpc::Propose;
 
 use crate::support::{Cluster, Setup, wait_until};
 
@@ -46,6 +50,42 @@ async fn leader_is_replaced_within_a_few_terms_although_every_sync_is_slow() {
         .await;
     let term_count = get_status().await.term - before.term;
     assert!(term_count <= MAX_TERM_COUNT, "{term_count} terms");
+}
+
+/// Every commit needs the slow follower, whose two syncs take longer than the shortest commit timeout.
+#[tokio::test]
+async fn entries_commit_although_a_needed_follower_is_slower_than_the_commit_timeout() {
+    let enable_delay = |cluster: &Cluster| {
+        let coordinators = cluster.list_coordinators().into_iter();
+        coordinators.for_each(|node| cluster.nodes.enable_sync_delay(node).unwrap());
+    };
+    let cluster = Cluster::start_with(Setup::new(4, 0), enable_delay).await;
+    let coordinators = cluster.list_leader_first().await;
+    let get_term = async || {
+        cluster
+            .nodes
+            .get_status(coordinators[0])
+            .await
+            .unwrap()
+            .term
+    };
+    let term = get_term().await;
+    cluster.kill_nodes(&coordinators[1..2]);
+    cluster
+        .nodes
+        .delay_syncs(coordinators[2], COMMIT_TIMEOUT * 11 / 20);
+    let (client, leader) = (
+        cluster.open_node_client(coordinators[1]),
+        cluster.get_endpoint(coordinators[0]),
+    );
+    let is_committed = async || {
+        client
+            .call(&leader, Propose(Vec::new()), CALL_TIMEOUT * 2)
+            .await
+            .is_ok()
+    };
+    wait_until("a confirmed commit", is_committed).await;
+    assert_eq!(get_term().await, term);
 }
 
 /// No operation of its disk is in progress, so only the time shows that it is stuck.

@@ -7,7 +7,7 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     CoordinatorId, Member,
     state::{ClusterState, Command, Subject},
-    timeouts::{COMMIT_TIMEOUT, RETRY_DELAY},
+    timeouts::RETRY_DELAY,
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::Status;
@@ -132,13 +132,13 @@ async fn ask_signer(
     member: &Member,
     request: SignLogged,
 ) -> Result<Response, Status> {
-    let node = &coordinator.node;
+    let (node, limit) = (&coordinator.node, coordinator.replica.get_commit_timeout());
     let signatures = if member.id == coordinator.id {
-        let signed = timeout(COMMIT_TIMEOUT, coordinator.signer.sign_logged(request));
+        let signed = timeout(limit, coordinator.signer.sign_logged(request));
         signed.await.map_err(to_retry)??
     } else {
         let endpoint = get_endpoint(member);
-        node.client.call(&endpoint, request, COMMIT_TIMEOUT).await?
+        node.client.call(&endpoint, request, limit).await?
     };
     let mut valid = Vec::new();
     for signed in signatures {

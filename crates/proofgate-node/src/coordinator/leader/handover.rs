@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 use proofgate_core::{
     Committee, CoordinatorId, Principal,
     responsiveness::Handover,
-    timeouts::{HEARTBEAT_INTERVAL, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, RESIGNATION_DURATION},
+    timeouts::{HEARTBEAT_INTERVAL, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT},
 };
 use rand::seq::IteratorRandom;
 use tokio::time::{Instant, sleep};
@@ -22,7 +22,6 @@ impl Leader {
         let (coordinator, replica) = (&self.coordinator, &self.coordinator.replica);
         let (mut handover, origin) = (Handover::default(), Instant::now());
         let (mut connected_at, mut has_resigned) = (origin, false);
-        replica.prepare_resignation();
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
             let view = self.build_view();
@@ -47,7 +46,6 @@ impl Leader {
                     None => replica.resign().await,
                 }
                 has_resigned = true;
-                sleep(RESIGNATION_DURATION).await;
             } else {
                 continue;
             }

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use proofgate_core::{
-    CoordinatorId, Role, closing::ClusterHealth, responsiveness::CoordinatorDelays,
-    timeouts::QUIET_MARGIN,
+    CoordinatorId, Role,
+    closing::ClusterHealth,
+    responsiveness::CoordinatorDelays,
+    timeouts::{QUIET_MARGIN, Timeouts},
 };
 use proofgate_proto::{get_endpoint, status::Alarm};
 use proofgate_transport::Endpoint;
@@ -147,7 +149,10 @@ impl Leader {
             .list_ingest_roles(&view, &targets)
             .filter(|health| view.find_ingest(health.node).is_some() && is_registered(health.node));
         ClusterHealth {
-            timeouts: view.get_timeouts(),
+            timeouts: Timeouts {
+                commit: self.coordinator.replica.get_commit_timeout(),
+                ..view.get_timeouts()
+            },
             nodes: listed.collect(),
             unlisted_silence: pool.started_at.elapsed(),
             can_store_bodies: view.can_store_body_on(&targets),

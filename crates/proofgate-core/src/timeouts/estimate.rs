@@ -1,0 +1,118 @@
+//! Timeouts that follow measured delays, and the backoff between retries.
+
+use std::time::{Duration, Instant};
+
+/// A timeout is this many times the longest recent delay.
+const DELAY_FACTOR: u32 = 3;
+/// A delay is recent for this many times its own length, so a slow operation is measured again before it is forgotten.
+const MEMORY_FACTOR: u32 = 10;
+
+/// A timeout that grows with the delays of operations that have completed, and returns to its minimum after them.
+///
+/// An operation that never completes changes nothing, so a dead peer is detected as fast as before.
+#[derive(Clone, Debug)]
+pub struct AdaptiveTimeout {
+    minimum: Duration,
+    /// The timeouts that no later one exceeds, longest first, each with the time at which it expires.
+    candidates: Vec<(Duration, Instant)>,
+}
+
+impl AdaptiveTimeout {
+    /// The timeout never exceeds this many times its minimum.
+    pub const MAX_FACTOR: u32 = 16;
+
+    /// Creates a timeout without measurements.
+    pub fn new(minimum: Duration) -> Self {
+        Self {
+            minimum,
+            candidates: Vec::new(),
+        }
+    }
+
+    /// Records an operation that has completed at `now`, late or not. One delay at most doubles the
+    /// timeout, since it may have been an outage.
+    pub fn record_delay(&mut self, delay: Duration, now: Instant) {
+        let limit = (self.get_timeout(now) * 2).min(self.get_maximum());
+        let timeout = delay.saturating_mul(DELAY_FACTOR).min(limit);
+        if timeout > self.minimum {
+            (self.candidates).retain(|&(longer, expiry)| longer > timeout && now < expiry);
+            (self.candidates).push((timeout, now + delay.min(timeout) * MEMORY_FACTOR));
+        }
+    }
+
+    /// Returns the timeout at `now`.
+    pub fn get_timeout(&self, now: Instant) -> Duration {
+        let longest = self.candidates.iter().find(|(_, expiry)| now < *expiry);
+        longest.map_or(self.minimum, |(timeout, _)| *timeout)
+    }
+
+    /// Returns the longest timeout that any delays can cause.
+    pub fn get_maximum(&self) -> Duration {
+        self.minimum * Self::MAX_FACTOR
+    }
+}
+
+/// A delay that doubles with each failure.
+#[derive(Clone, Copy, Debug)]
+pub struct Backoff {
+    first: Duration,
+    maximum: Duration,
+}
+
+impl Backoff {
+    /// Creates the backoff that starts at `first`, and stops growing at `maximum`.
+    pub const fn new(first: Duration, maximum: Duration) -> Self {
+        Self { first, maximum }
+    }
+
+    /// Returns the delay after `doubling_count` earlier failures.
+    pub fn compute_delay(self, doubling_count: u32) -> Duration {
+        (self
+            .first
+            .saturating_mul(2u32.saturating_pow(doubling_count)))
+        .min(self.maximum)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    #[test]
+    fn timeout_covers_any_steady_delay_below_its_maximum_after_four_operations() {
+        for delay in (1..48).map(|seconds| SECOND * seconds) {
+            let (mut timeout, mut now) = (AdaptiveTimeout::new(SECOND * 3), Instant::now());
+            for index in 0..20 {
+                now += delay;
+                assert!(index < 4 || timeout.get_timeout(now) > delay, "{delay:?}");
+                timeout.record_delay(delay, now);
+            }
+        }
+    }
+
+    #[test]
+    fn outage_doubles_the_timeout_for_a_limited_time() {
+        let (mut timeout, start) = (AdaptiveTimeout::new(SECOND), Instant::now());
+        timeout.record_delay(SECOND / 3, start);
+        assert_eq!(timeout.get_timeout(start), SECOND);
+        timeout.record_delay(Duration::MAX, start);
+        timeout.record_delay(SECOND / 2, start + SECOND * 19);
+        for (seconds, expected_ms) in [(19, 2_000), (20, 1_500), (24, 1_000)] {
+            assert_eq!(
+                timeout.get_timeout(start + SECOND * seconds).as_millis(),
+                expected_ms
+            );
+        }
+        (0..9).for_each(|_| timeout.record_delay(Duration::MAX, start));
+        assert_eq!(timeout.get_timeout(start), SECOND * 16);
+    }
+
+    #[test]
+    fn backoff_doubles_up_to_its_maximum() {
+        let backoff = Backoff::new(SECOND, SECOND * 5);
+        let delays = [0, 1, 2, 3, u32::MAX].map(|count| backoff.compute_delay(count).as_secs());
+        assert_eq!(delays, [1, 2, 4, 5, 5]);
+    }
+}
