@@ -32,7 +32,7 @@ monitor_bank_outcomes = "all"
 END
 done
 
-(cd operator && proofgate consortium create coordinator-*.toml --participant-floor 3 > consortium.toml)
+(cd operator && proofgate consortium create coordinator-*.toml --participant-floor 3 --approval-threshold 1 > consortium.toml)
 for directory in banks coordinator-* verifier-*; do
     cp operator/consortium.toml "$directory"
 done

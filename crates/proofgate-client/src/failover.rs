@@ -5,7 +5,7 @@
 //! must not cause many: the delay grows when the coordinators or this process are slow.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::{Duration, Instant},
 };
@@ -226,9 +226,18 @@ impl Session {
         });
         let (mut results, mut latest) = (stream::select_all(polls), BTreeMap::new());
         let collect = async {
+            let mut denying = BTreeSet::new();
             loop {
-                let Some((index, Ok(response))) = results.next().await else {
-                    continue;
+                let (index, response) = match results.next().await {
+                    Some((index, Ok(response))) => (index, response),
+                    Some((index, Err(status))) if status.code() == Code::PermissionDenied => {
+                        denying.insert(index);
+                        match denying.len() >= majority {
+                            true => return Err(self.convert_rejection(&status)),
+                            false => continue,
+                        }
+                    }
+                    _ => continue,
                 };
                 latest.remove(&index);
                 let equal_count = latest.values().filter(|&other| *other == response).count();

@@ -58,7 +58,7 @@ pub use bank::Bank;
 pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeouts};
 pub use error::Error;
 pub use observation::{Answer, Observation, Observer};
-pub use operator::{EvictionOptions, Operator, ReplacementProgress, RetainedData};
+pub use operator::{EvictionOptions, Operator, Proposals, ReplacementProgress, RetainedData};
 pub use output_file::write_output_file;
 pub use reads::CertifiedRound;
 pub use receipt_file::{ReceiptFile, read_receipt};

@@ -1,5 +1,6 @@
 //! An operator: changes settings and membership, and reads the status.
 
+mod approvals;
 mod eviction;
 mod orders;
 mod replacement;
@@ -18,7 +19,8 @@ use proofgate_proto::{
 };
 
 pub use self::{
-    eviction::EvictionOptions, replacement::ReplacementProgress, retained::RetainedData,
+    approvals::Proposals, eviction::EvictionOptions, replacement::ReplacementProgress,
+    retained::RetainedData,
 };
 use crate::{Error, OperatorConfig, Session, answer_error::AnswerError, failover::Schedule};
 
@@ -50,16 +52,22 @@ impl Operator {
         if matches!(operation, Operation::Resume { .. }) {
             self.complete_upgrade().await?;
         }
+        self.send_order(self.resolve_revocation(operation).await?)
+            .await
+    }
+
+    /// Returns `operation`, or [`Operation::RevokeNonMember`] if it revokes a coordinator that is in no committee.
+    pub async fn resolve_revocation(&self, operation: Operation) -> Result<Operation, Error> {
         if let Operation::Revoke(principal) = operation
             && principal.role == Role::Coordinator
         {
             self.0.follow_committee().await?;
             let id = CoordinatorId(principal.id);
             if !self.0.get_committees().has_member(id) {
-                return self.send_order(Operation::RevokeNonMember(id)).await;
+                return Ok(Operation::RevokeNonMember(id));
             }
         }
-        self.send_order(operation).await
+        Ok(operation)
     }
 
     /// Restates the exclusions of version 1, and orders the latest training rules unless the settings
@@ -142,7 +150,10 @@ impl Operator {
         optimizer_state: &OptimizerState,
     ) -> Result<(), Error> {
         let operation = Operation::from_model(model, optimizer_state)?;
-        (self.send_model(operation, model, optimizer_state).await).map(drop)
+        (self
+            .send_model(operation, None, model, optimizer_state)
+            .await)
+            .map(drop)
     }
 
     /// Returns the result of the operators' chain on which a majority agrees.
@@ -276,6 +287,13 @@ impl Operator {
         self.0.follow_committee().await?;
         (self.0.call_majority(GetAdministration, Schedule::BULK)).await
     }
+}
+
+fn get_unix_time_s() -> u64 {
+    (std::time::SystemTime::UNIX_EPOCH
+        .elapsed()
+        .unwrap_or_default())
+    .as_secs()
 }
 
 /// Returns an order that states something of `administration` which does not follow from `ordered`.

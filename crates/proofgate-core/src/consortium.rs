@@ -1,10 +1,12 @@
 //! The contents of `consortium.toml`: what every node, bank and auditor trusts from the start.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Charter, Digest, Endorsed, OperatorKey,
+    Charter, Digest, Endorsed, OperatorKey, Principal, SiteId,
     committee::{Committee, CommitteeChain, Member},
     consortium_error::ConsortiumError,
 };
@@ -23,7 +25,13 @@ pub struct Consortium {
     /// Coordinators sign no round in which fewer accepted banks can share a weight. The default is 3.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub class_floor: Option<u32>,
-    /// The founding operators.
+    /// The number of sites whose admins must approve an order, until an order changes it. Without it, one admin suffices.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub approval_threshold: Option<u32>,
+    /// The site of each founding operator that has one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub admin_sites: BTreeMap<Principal, SiteId>,
+    /// The founding operators. Each is an admin.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub operators: Vec<OperatorKey>,
     /// The floor and the operators of a cluster that was founded in version 1, and so without them.
@@ -38,7 +46,7 @@ pub struct Consortium {
 }
 
 impl Consortium {
-    /// The current value of `format_version`.
+    /// The value of `format_version` in a file with a charter. With an approval threshold, it is 3.
     pub const FORMAT_VERSION: u32 = 2;
 
     /// Describes a new cluster.
@@ -53,10 +61,22 @@ impl Consortium {
             cluster_id,
             participant_floor: Some(participant_floor),
             class_floor: None,
+            approval_threshold: None,
+            admin_sites: BTreeMap::new(),
             operators,
             upgrade: None,
             coordinators,
             committee_changes: Vec::new(),
+        }
+    }
+
+    /// Sets the approval threshold and the admins' sites of a new cluster.
+    pub fn with_approvals(self, threshold: u32, admin_sites: BTreeMap<Principal, SiteId>) -> Self {
+        Self {
+            format_version: 3,
+            approval_threshold: Some(threshold),
+            admin_sites,
+            ..self
         }
     }
 
@@ -65,8 +85,8 @@ impl Consortium {
         let has_founding_keys = self.participant_floor.is_some() || !self.operators.is_empty();
         match (self.format_version, has_founding_keys, &self.upgrade) {
             (1, false, None) | (2, false, Some(_)) => {}
-            (2, true, None) if self.participant_floor.is_some() => {}
-            (1 | 2, ..) => return Err(ConsortiumError::InvalidCharter),
+            (2 | 3, true, None) if self.participant_floor.is_some() => {}
+            (1..=3, ..) => return Err(ConsortiumError::InvalidCharter),
             (version, ..) => return Err(ConsortiumError::UnsupportedVersion(version)),
         }
         if !(1..=crate::MAX_BANK_COUNT).contains(&self.get_class_floor()) {
@@ -78,7 +98,28 @@ impl Consortium {
             let verified = committees.verify_charter(upgrade);
             verified.map_err(ConsortiumError::InvalidUpgrade)?;
         }
-        self.get_charter().iter().try_for_each(Charter::validate)
+        self.get_charter().iter().try_for_each(Charter::validate)?;
+        self.validate_approvals()
+    }
+
+    fn validate_approvals(&self) -> Result<(), ConsortiumError> {
+        let threshold = match (self.format_version, self.approval_threshold) {
+            (3, Some(threshold)) => threshold,
+            (1 | 2, None) if self.admin_sites.is_empty() => return Ok(()),
+            _ => return Err(ConsortiumError::InvalidCharter),
+        };
+        for (&admin, &site) in &self.admin_sites {
+            if self.operators.iter().all(|it| it.get_principal() != admin) {
+                return Err(ConsortiumError::UnknownAdmin(admin));
+            }
+            if self.coordinators.iter().all(|it| it.id.0 != site.0) {
+                return Err(ConsortiumError::UnknownSite(admin, site));
+            }
+        }
+        check_approval_threshold(
+            threshold,
+            BTreeSet::from_iter(self.admin_sites.values()).len(),
+        )
     }
 
     /// Returns `class_floor`, or its default.
@@ -127,6 +168,21 @@ impl Consortium {
             first_round: 0,
             members,
         }
+    }
+}
+
+/// Checks that `threshold` can be met without any one of the `site_count` sites that have an admin.
+pub(crate) fn check_approval_threshold(
+    threshold: u32,
+    site_count: usize,
+) -> Result<(), ConsortiumError> {
+    match threshold {
+        0 => Err(ConsortiumError::ZeroApprovalThreshold),
+        2.. if site_count <= threshold as usize => Err(ConsortiumError::TooFewAdminSites {
+            threshold,
+            site_count,
+        }),
+        _ => Ok(()),
     }
 }
 

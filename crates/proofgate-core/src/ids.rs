@@ -16,7 +16,7 @@ pub struct ParseIdError {
 }
 
 impl ParseIdError {
-    fn new(expected: &'static str, found: &str) -> Self {
+    pub(crate) fn new(expected: &'static str, found: &str) -> Self {
         let found = found.to_owned();
         Self { expected, found }
     }
@@ -137,7 +137,7 @@ pub enum Role {
     Ingest,
     /// Verifies proofs.
     Verifier,
-    /// Changes settings and membership.
+    /// Reads and orders what its [`Grant`](crate::Grant) permits.
     Operator,
 }
 

@@ -14,6 +14,7 @@ pub mod encoding;
 pub mod eviction;
 pub mod finalization;
 pub mod flow;
+mod grant;
 pub mod history;
 mod ids;
 pub mod pacing;
@@ -41,6 +42,7 @@ pub use charter::{Charter, OperatorKey};
 pub use committee::{Committee, CommitteeChain, Member};
 pub use consortium::Consortium;
 pub use consortium_error::ConsortiumError;
+pub use grant::{DEFAULT_TASK_NAME, Grant, OperatorRole};
 pub use ids::{
     BankId, CoordinatorId, Digest, MAX_BANK_COUNT, ParseIdError, Principal, PublicKey, Role,
     SiteId, SubmissionId,

@@ -1,6 +1,6 @@
 //! The faults of a command that no honest node commits, whatever the timing.
 
-use crate::{Principal, SubmissionId};
+use crate::{Principal, SubmissionId, state::AuthorityError};
 
 /// Why the evidence of a command is invalid. Whoever proposed or logged the command runs modified
 /// code. A command that is only out of date is ignored, and is no violation.
@@ -19,6 +19,8 @@ pub enum Violation {
         signer: Principal,
         domain: &'static str,
     },
+    #[error("an order of {0} is not authorized: {1}")]
+    Unauthorized(Principal, AuthorityError),
     #[error("a majority has not signed the certificate of round {0}")]
     UnsignedCertificate(u64),
     #[error("the evidence does not support the decision on submission {} of bank {}", .0.digest, .0.bank)]

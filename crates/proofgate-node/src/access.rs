@@ -18,7 +18,7 @@ pub(crate) fn check_pinned_key(peer: &Peer, pinned_key: Option<PublicKey>) -> Re
             Status::permission_denied(format!("{principal} with key {key} is not enrolled"))
         }
         Role::Operator => Status::permission_denied(format!(
-            "the key of {principal} is not pinned; an operator whose key is must run `proofgate operator add-operator`"
+            "the key of {principal} is not pinned; an admin must run `proofgate operator add-operator`"
         )),
         _ if pinned_key.is_some() => Status::permission_denied(format!(
             "{principal} is registered with another key than {key}"

@@ -68,6 +68,30 @@ pub(crate) fn find_committee_alarm(coordinator: Principal, state: &ClusterState)
     })
 }
 
+/// Returns the alarm of `coordinator` if one key can order anything, or if one lost key can block every approval.
+pub(crate) fn find_approval_alarm(coordinator: Principal, state: &ClusterState) -> Option<Alarm> {
+    let chain = &state.operator_chain;
+    chain.get_charter()?;
+    let threshold = chain.get_approval_threshold() as usize;
+    let (kind, message) = if !chain.has_approval_threshold() {
+        let message = "one admin's key can order anything alone; pin admins at three sites with `proofgate operator add-operator CERTIFICATE --role admin --site SITE`, then run `proofgate operator propose set-threshold 2`, and have a second site approve it";
+        ("single_key_authority", message.into())
+    } else if threshold > 1 && state.get_authority().list_admin_sites().len() <= threshold {
+        let message = format!(
+            "only {threshold} sites have an admin, so one lost key would block every approval; run `proofgate operator propose add-operator CERTIFICATE --role admin --site SITE`"
+        );
+        ("no_spare_admin", message)
+    } else {
+        return None;
+    };
+    Some(Alarm {
+        node: coordinator,
+        kind: kind.into(),
+        message,
+        age_s: 0,
+    })
+}
+
 /// Lists what the operator must still pin, as the alarms of `coordinator`. Each ends with its cause.
 pub(crate) fn list_registry_alarms(
     coordinator: Principal,

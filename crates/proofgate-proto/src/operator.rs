@@ -8,7 +8,10 @@ use proofgate_core::{
     Endorsed, NodeRegistry, RoundSettings, Signed,
     eviction::MemberState,
     signer::{Eviction, Report, Resolution, SealProgress, SignedSettlement},
-    state::{ClusterState, OperationRecord, Order, Restart, Roster, Transcript},
+    state::{
+        Approvals, ClusterState, OperationRecord, Order, Restart, Roster, SignedProposal,
+        Transcript,
+    },
 };
 
 use crate::{
@@ -34,6 +37,8 @@ define_rpcs! {
     ListBankOutcomes -> Vec<BankOutcome>, [Operator], SMALL_MESSAGE_BYTES, MIB;
     GetAdministration -> Administration, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
     GetRetained -> Retained, [Operator], SMALL_MESSAGE_BYTES, 256 * MIB;
+    AddProposal -> (), [Operator], proofgate_core::state::MAX_PROPOSAL_BYTES, SMALL_MESSAGE_BYTES;
+    ListProposals -> ProposalList, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
 
     ReadState -> Bytes, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
     ReadTranscript -> MemberState, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
@@ -158,6 +163,23 @@ pub struct Retained {
     pub stored_rounds: Vec<u64>,
 }
 
+/// Gives one coordinator a proposal, or further signatures on it. It needs no leader.
+#[derive(Clone, Debug)]
+pub struct AddProposal(pub SignedProposal);
+
+/// Asks one coordinator for the open proposals. It needs no leader.
+#[derive(Clone, Debug)]
+pub struct ListProposals;
+
+/// The answer to [`ListProposals`].
+#[derive(Clone, Debug)]
+pub struct ProposalList {
+    /// The committee changes and the operators' chain.
+    pub transcript: Transcript,
+    /// The open proposals.
+    pub proposals: Vec<SignedProposal>,
+}
+
 /// Asks one coordinator for the encoding of its own applied state. It needs no leader.
 #[derive(Clone, Debug)]
 pub struct ReadState;
@@ -174,9 +196,9 @@ pub struct ReadTranscript {
 pub struct LimitSeals(pub u64);
 
 /// Starts an eviction on one coordinator: it stops signing and leaves Raft, and reports what it has signed.
-/// The transcript has the committees and the operators' chain.
+/// The transcript has the committees and the operators' chain. The approvals are absent if one admin suffices.
 #[derive(Clone, Debug)]
-pub struct Freeze(pub Signed<Eviction>, pub Transcript);
+pub struct Freeze(pub Signed<Eviction>, pub Transcript, pub Option<Approvals>);
 
 /// Asks for a signature on all acceptances of a published round, with every committee change.
 #[derive(Clone, Debug)]

@@ -1,11 +1,15 @@
 //! Assembles and updates `consortium.toml`, the public root of trust of a cluster.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_client::Session;
-use proofgate_core::{Consortium, Digest, Member, OperatorKey, Role};
+use proofgate_core::{Consortium, Digest, OperatorKey, Principal, Role, SiteId};
 use proofgate_proto::{get_endpoint, load_consortium, read_toml};
 use proofgate_transport::{Identity, Peer, pki::CERTIFICATE_FILE};
 
@@ -34,6 +38,8 @@ pub struct CreateOptions {
     operators: Vec<PathBuf>,
     #[command(flatten)]
     floor: FloorOption,
+    #[command(flatten)]
+    approvals: ApprovalOptions,
     /// In a round with sizes, the fewest accepted banks that share a weight [default: 3]
     #[arg(long, value_name = "COUNT")]
     class_floor: Option<u32>,
@@ -47,6 +53,58 @@ pub struct FloorOption {
     /// bank learns the other's update
     #[arg(long, value_name = "COUNT")]
     pub participant_floor: u32,
+}
+
+#[derive(Args)]
+pub struct ApprovalOptions {
+    /// The site of a founding operator, such as operator-7=2; repeatable. A site has the id of its coordinator
+    #[arg(long = "admin", value_name = "OPERATOR=SITE", value_parser = parse_admin_site)]
+    admin_sites: Vec<(Principal, SiteId)>,
+    /// The number of sites whose admins must approve an order. More sites than that must have an admin [default: 2, or 1
+    /// without --admin if every coordinator has a loopback address]
+    #[arg(long, value_name = "COUNT")]
+    approval_threshold: Option<u32>,
+}
+
+impl ApprovalOptions {
+    /// Returns the contents of `consortium.toml`, which is `consortium` with these options.
+    pub fn format_consortium(&self, consortium: Consortium) -> anyhow::Result<String> {
+        consortium.validate()?;
+        let is_local = consortium.coordinators.iter().all(|member| {
+            let address = member.address.parse::<SocketAddr>();
+            address.is_ok_and(|it| it.ip().is_loopback())
+                || member.address.starts_with("localhost:")
+        });
+        let threshold =
+            self.approval_threshold
+                .unwrap_or(if is_local && self.admin_sites.is_empty() {
+                    1
+                } else {
+                    2
+                });
+        let mut sites = BTreeMap::new();
+        for &(admin, site) in &self.admin_sites {
+            ensure!(
+                sites.insert(admin, site).is_none(),
+                "--admin names {admin} twice"
+            );
+        }
+        let mut operators = consortium.operators.iter().map(OperatorKey::get_principal);
+        let unassigned = operators.find(|it| threshold > 1 && !sites.contains_key(it));
+        let consortium = consortium.with_approvals(threshold, sites);
+        consortium.validate().context(
+            "name the site of each founding operator with --admin OPERATOR=SITE; with --approval-threshold 1, one key can order anything alone",
+        )?;
+        if let Some(operator) = unassigned {
+            anyhow::bail!("{operator} has no site; add --admin {operator}=SITE");
+        }
+        Ok(toml::to_string(&consortium)?)
+    }
+}
+
+fn parse_admin_site(text: &str) -> anyhow::Result<(Principal, SiteId)> {
+    let (admin, site) = text.split_once('=').context("expected OPERATOR=SITE")?;
+    Ok((admin.parse()?, SiteId(site.parse()?)))
 }
 
 impl ConsortiumCommand {
@@ -73,26 +131,11 @@ impl CreateOptions {
         let operators = (operators.collect::<Result<_, _>>())
             .context("--operator must name the certificate of an operator")?;
         let floor = self.floor.participant_floor;
-        print_line(create_consortium(coordinators, operators, floor, self.class_floor)?.trim_end())
+        let mut consortium =
+            Consortium::new(Digest(rand::random()), coordinators, operators, floor);
+        consortium.class_floor = self.class_floor;
+        print_line(self.approvals.format_consortium(consortium)?.trim_end())
     }
-}
-
-/// Returns the contents of the `consortium.toml` of a new cluster, with a random cluster id.
-pub fn create_consortium(
-    coordinators: Vec<Member>,
-    operators: Vec<OperatorKey>,
-    participant_floor: u32,
-    class_floor: Option<u32>,
-) -> anyhow::Result<String> {
-    let mut consortium = Consortium::new(
-        Digest(rand::random()),
-        coordinators,
-        operators,
-        participant_floor,
-    );
-    consortium.class_floor = class_floor;
-    consortium.validate()?;
-    Ok(toml::to_string(&consortium)?)
 }
 
 /// Returns the id and the key in the operator's certificate at `path`.

@@ -1,25 +1,28 @@
 //! The operator's commands.
 
 mod configure;
+mod listings;
 mod models;
+mod proposals;
 mod restore;
 
 use std::{
     collections::BTreeSet,
     num::NonZeroU64,
     path::{Path, PathBuf},
-    time::{Duration, SystemTime},
+    time::Duration,
 };
 
 use anyhow::{Context, ensure};
 use clap::{Args, Subcommand};
 use proofgate_client::Operator;
 use proofgate_core::{
-    BankId, BankSizes, CoordinatorId, NodeRegistry, Principal, PublicKey, Registration, Role,
-    SiteId, WeightClasses,
-    state::{Operation, OperationRecord, Roster},
+    BankId, BankSizes, CoordinatorId, Grant, NodeRegistry, OperatorRole, Principal, PublicKey,
+    Registration, Role, SiteId,
+    state::{Operation, SignedProposal},
     text::restore_text,
 };
+use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{load_consortium, read_toml, weights::WeightSummary};
 use proofgate_transport::Peer;
 
@@ -33,6 +36,8 @@ use crate::{
     sizes_file::read_sizes,
 };
 
+const TRAINING_HAS_BEGUN: &str =
+    "training has begun; use `proofgate operator resume`, `configure`, `enroll` or `load-model`";
 const RESTATE_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
@@ -45,20 +50,32 @@ pub struct OperatorOptions {
 
 #[derive(Subcommand)]
 enum OperatorCommand {
-    /// Begin training in a new cluster: configure, enroll, load-model and resume
-    Start(StartOptions),
-    /// Continue training in a new cluster from an export of a lost one: its latest model, its settings, its sizes and its checkpoint policy
-    Restore(restore::RestoreOptions),
-    /// Set the initial model, or replace the model between two rounds. It may have other tensors
-    LoadModel(models::LoadModelOptions),
-    /// Restore the model, the optimizer state and the bounds after an earlier round, and abort the round in progress
-    Rollback(models::RollbackOptions),
-    /// List the rounds that `rollback` can restore, or change how many checkpoints are kept
-    Checkpoints(models::CheckpointOptions),
-    /// Change settings from the next round on, and print the changes. A key that the file lacks keeps its value, in a table too
-    Configure(configure::ConfigureOptions),
     #[command(flatten)]
-    Action(Action),
+    Order(OrderCommand),
+    /// Propose one of the commands above to the admins of the other sites, with this admin's approval
+    Propose(proposals::ProposeOptions),
+    /// List the proposals that await approvals
+    Pending {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
+    /// Show everything that a proposal orders, sign it, and apply it if enough sites have approved
+    Approve(proposals::ApproveOptions),
+    /// Order what an approved proposal has left to do. It can be repeated after a failure
+    Apply(proposals::ApplyOptions),
+    /// Void this admin's approval of a proposal that has not been applied
+    Withdraw {
+        /// The id that `pending` prints, or a file from `propose --output`
+        #[arg(value_name = "ID|FILE")]
+        proposal: PathBuf,
+    },
+    /// Print the approval threshold, and the role and the site of every operator's key
+    Keys {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
     /// Pin this operator's key, the nodes' sites and the floor, once, in a cluster that an earlier release founded
     Upgrade {
         #[command(flatten)]
@@ -66,26 +83,6 @@ enum OperatorCommand {
         /// The nodes of one site, as SITE=FILE with a certificate or a directory of .crt files; repeatable
         #[arg(long = "site", value_name = "SITE=FILE", value_parser = parse_site_nodes)]
         sites: Vec<(SiteId, PathBuf)>,
-    },
-    /// Lock out a coordinator and its site without its cooperation, even if it leads. The others that are up must be a majority
-    Evict {
-        /// Such as coordinator-2
-        #[arg(value_parser = parse_coordinator)]
-        coordinator: CoordinatorId,
-        /// Accept a coordinator that has never been in the committee, such as one that is joining
-        #[arg(long)]
-        non_member: bool,
-        /// Go on if the command says that the members may lack a confirmed order. The cluster is then paused
-        #[arg(long)]
-        accept_lost_orders: bool,
-        /// Go on if the command says that it would drop the receipts and the audit data of a published round
-        #[arg(long)]
-        accept_lost_rounds: bool,
-    },
-    /// Add a coordinator between two rounds, once it has caught up. It takes the seat of an evicted one, if there is one
-    AddCoordinator {
-        /// The new coordinator's output of `identity describe-coordinator`
-        description: PathBuf,
     },
     /// Print the next round's settings, as a file for `configure`, with the bounds in force and the latest report as comments
     Settings,
@@ -113,6 +110,60 @@ enum OperatorCommand {
         #[arg(long, value_name = "DIRECTORY")]
         output: PathBuf,
     },
+}
+
+/// The commands that give orders. Each runs at once, or is proposed.
+#[derive(Subcommand)]
+enum OrderCommand {
+    /// Begin training in a new cluster: configure, enroll, load-model and resume
+    Start(StartOptions),
+    /// Continue training in a new cluster from an export of a lost one: its latest model, its settings, its sizes and its checkpoint policy
+    Restore(restore::RestoreOptions),
+    /// Set the initial model, or replace the model between two rounds. It may have other tensors
+    LoadModel(models::LoadModelOptions),
+    /// Restore the model, the optimizer state and the bounds after an earlier round, and abort the round in progress
+    Rollback(models::RollbackOptions),
+    /// List the rounds that `rollback` can restore, or change how many checkpoints are kept
+    Checkpoints(models::CheckpointOptions),
+    /// Change settings from the next round on, and print the changes. A key that the file lacks keeps its value, in a table too
+    Configure(configure::ConfigureOptions),
+    #[command(flatten)]
+    Action(Action),
+    /// Lock out a coordinator and its site without its cooperation, even if it leads. The others that are up must be a majority
+    Evict {
+        /// Such as coordinator-2
+        #[arg(value_parser = parse_coordinator)]
+        coordinator: CoordinatorId,
+        #[command(flatten)]
+        flags: EvictionFlags,
+    },
+    /// Add a coordinator between two rounds, once it has caught up. It takes the seat of an evicted one, if there is one
+    AddCoordinator {
+        /// The new coordinator's output of `identity describe-coordinator`
+        description: PathBuf,
+    },
+}
+
+/// What a command orders, for a proposal.
+#[derive(Default)]
+struct Plan {
+    operations: Vec<Operation>,
+    /// The model that an operation names.
+    model: Option<(Model, OptimizerState)>,
+    eviction: EvictionFlags,
+}
+
+#[derive(Args, Clone, Copy, Default)]
+struct EvictionFlags {
+    /// In an eviction, accept a coordinator that has never been in the committee, such as one that is joining
+    #[arg(long)]
+    non_member: bool,
+    /// In an eviction, go on if the command says that the members may lack a confirmed order. The cluster is then paused
+    #[arg(long)]
+    accept_lost_orders: bool,
+    /// In an eviction, go on if the command says that it would drop the receipts and the audit data of a published round
+    #[arg(long)]
+    accept_lost_rounds: bool,
 }
 
 #[derive(Args)]
@@ -143,7 +194,7 @@ enum Action {
     },
     /// Give every bank the same weight, from the next round on
     RemoveSizes,
-    /// Pin the keys of nodes and assign them to a site. An ingest node or a verifier gets no work before that
+    /// Pin the keys of nodes and assign them to a site. An operator does that alone for new ingest nodes and verifiers of its own site. An ingest node or a verifier gets no work before that
     Register {
         /// The site of the organization that runs them: the id of its founding coordinator
         #[arg(long)]
@@ -152,10 +203,24 @@ enum Action {
         #[arg(required = true)]
         certificates: Vec<PathBuf>,
     },
-    /// Pin the key of a further operator
+    /// Pin the key of a further operator, or change the role of a pinned one
     AddOperator {
         /// The operator's certificate
         certificate: PathBuf,
+        /// reader (models), auditor (status, exports and audits), operator (pause, resume, abort, its site's nodes) or admin
+        #[arg(long)]
+        role: OperatorRole,
+        /// The site of the organization that holds the key; required for the roles operator and admin
+        #[arg(long)]
+        site: Option<u32>,
+        /// The tasks that a reader or an auditor may read [default: all]
+        #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+        tasks: Option<Vec<String>>,
+    },
+    /// Set the number of sites whose admins must approve an order. More sites than that must have an admin
+    SetThreshold {
+        /// With 1, any admin acts alone
+        threshold: u32,
     },
     /// Replace a bank's key at once, and revoke the old key
     RotateKey {
@@ -208,37 +273,15 @@ impl OperatorOptions {
     pub async fn run(self) -> anyhow::Result<()> {
         let operator = Operator::from_session(self.client.open_session()?)?;
         match self.command {
-            OperatorCommand::Start(options) => options.run(&operator).await,
-            OperatorCommand::Restore(options) => options.run(&operator, &self.client).await,
-            OperatorCommand::LoadModel(options) => options.run(&operator).await,
-            OperatorCommand::Rollback(options) => options.run(&operator).await,
-            OperatorCommand::Checkpoints(options) => options.run(&operator).await,
-            OperatorCommand::Configure(options) => options.run(&operator).await,
-            OperatorCommand::Action(action) => {
-                let operation = action.into_operation(&operator, &self.client).await?;
-                if matches!(operation, Operation::Resume { .. })
-                    && let Some([old, new]) = operator.complete_upgrade().await?
-                {
-                    let differences = configure::describe_differences(&old, &new)?;
-                    differences.iter().try_for_each(print_line)?;
-                }
-                operator.operate(operation.clone()).await?;
-                match operation {
-                    Operation::Enroll(banks) => {
-                        print_line(format_args!("done: enroll {} banks", banks.len()))
-                    }
-                    Operation::SetSizes(Some(sizes)) => {
-                        // The service scales the class floor with min_participants.
-                        let sizes = operator.get_administration().await?.sizes.unwrap_or(sizes);
-                        let summary = WeightSummary::new(&sizes, sizes.sizes.keys().copied());
-                        print_line(format_args!(
-                            "done: set the sizes of {} banks, from the next round on\nweights: {summary}",
-                            sizes.sizes.len()
-                        ))
-                    }
-                    operation => print_line(restore_text(&format!("done: {operation}"))),
-                }
+            OperatorCommand::Order(command) => command.run(&operator, &self.client).await,
+            OperatorCommand::Propose(options) => options.run(&operator, &self.client).await,
+            OperatorCommand::Pending { json } => proposals::print_pending(&operator, json).await,
+            OperatorCommand::Approve(options) => options.run(&operator).await,
+            OperatorCommand::Apply(options) => options.run(&operator).await,
+            OperatorCommand::Withdraw { proposal } => {
+                proposals::withdraw_approval(&operator, &proposal).await
             }
+            OperatorCommand::Keys { json } => listings::print_keys(&operator, json).await,
             OperatorCommand::Upgrade { floor, sites } => {
                 if operator.restate_version_1().await? {
                     return print_line(
@@ -262,37 +305,6 @@ impl OperatorOptions {
                     "done: upgrade; run `proofgate consortium update`, and give the file to every node and bank",
                 )
             }
-            OperatorCommand::Evict {
-                coordinator,
-                non_member,
-                accept_lost_orders,
-                accept_lost_rounds,
-            } => {
-                // The evicted coordinator may lead, and ignore orders.
-                let restate = tokio::time::timeout(RESTATE_TIMEOUT, operator.restate_version_1());
-                if !restate.await.is_ok_and(|result| result.is_ok()) {
-                    tracing::warn!(
-                        "cannot check that orders restate the revocations, the drains and the pause of release 0.1; check `proofgate operator roster` afterwards"
-                    );
-                }
-                let options = proofgate_client::EvictionOptions {
-                    allows_non_member: non_member,
-                    accepts_lost_orders: accept_lost_orders,
-                    accepts_lost_rounds: accept_lost_rounds,
-                };
-                let settled = operator.run_eviction(coordinator, options).await?;
-                if let Some(certificate) = settled {
-                    let result = certificate
-                        .get_publication()
-                        .map_or("aborted", |_| "published");
-                    print_line(format_args!("round {} is {result}", certificate.round))?;
-                }
-                print_line(format_args!("done: {}", Operation::Evict(coordinator)))
-            }
-            OperatorCommand::AddCoordinator { description } => {
-                let operation = operator.add_coordinator(read_toml(&description)?).await?;
-                print_line(format_args!("done: {operation}"))
-            }
             OperatorCommand::Settings => {
                 let settings = toml::to_string(&operator.get_administration().await?.settings)?;
                 let comments = format_comments(&operator.get_status().await?);
@@ -300,7 +312,7 @@ impl OperatorOptions {
             }
             OperatorCommand::Roster { json } => {
                 let administration = operator.get_administration().await?;
-                print_roster(&administration.roster, administration.sizes.as_ref(), json)
+                listings::print_roster(&administration.roster, administration.sizes.as_ref(), json)
             }
             OperatorCommand::Registry { json } => {
                 let registry = operator.get_administration().await?.registry;
@@ -318,7 +330,9 @@ impl OperatorOptions {
                 if json {
                     print_json(&records)
                 } else {
-                    records.iter().try_for_each(|record| print_record(record))
+                    records
+                        .iter()
+                        .try_for_each(|record| listings::print_record(record))
                 }
             }
             OperatorCommand::Export { output } => {
@@ -329,7 +343,143 @@ impl OperatorOptions {
     }
 }
 
+impl OrderCommand {
+    async fn run(self, operator: &Operator, client: &ClientOptions) -> anyhow::Result<()> {
+        match self {
+            Self::Start(options) => options.run(operator).await,
+            Self::Restore(options) => options.run(operator, client).await,
+            Self::LoadModel(options) => options.run(operator).await,
+            Self::Rollback(options) => options.run(operator).await,
+            Self::Checkpoints(options) => options.run(operator).await,
+            Self::Configure(options) => options.run(operator).await,
+            Self::Action(action) => {
+                let operation = action.into_operation(operator, client).await?;
+                if matches!(operation, Operation::Resume { .. })
+                    && let Some([old, new]) = operator.complete_upgrade().await?
+                {
+                    let differences = configure::describe_differences(&old, &new)?;
+                    differences.iter().try_for_each(print_line)?;
+                }
+                operator.operate(operation.clone()).await?;
+                match operation {
+                    Operation::SetSizes(Some(sizes)) => {
+                        // The service scales the class floor with min_participants.
+                        let sizes = operator.get_administration().await?.sizes.unwrap_or(sizes);
+                        let summary = WeightSummary::new(&sizes, sizes.sizes.keys().copied());
+                        print_line(format_args!(
+                            "done: set the sizes of {} banks, from the next round on\nweights: {summary}",
+                            sizes.sizes.len()
+                        ))
+                    }
+                    operation => print_done(&operation),
+                }
+            }
+            Self::Evict { coordinator, flags } => flags.evict(operator, coordinator, None).await,
+            Self::AddCoordinator { description } => {
+                print_done(&operator.add_coordinator(read_toml(&description)?).await?)
+            }
+        }
+    }
+
+    /// Returns what [`Self::run`] would order now.
+    async fn plan(self, operator: &Operator, client: &ClientOptions) -> anyhow::Result<Plan> {
+        let mut plan = Plan::default();
+        plan.operations = match self {
+            Self::Start(options) => return options.plan(operator).await,
+            Self::Restore(options) => return options.plan(operator, client).await,
+            Self::LoadModel(options) => return options.plan(operator).await,
+            Self::Rollback(options) => return options.plan(operator).await,
+            Self::Checkpoints(options) => vec![options.create_operation(operator).await?],
+            Self::Configure(options) => vec![Operation::Configure(options.plan(operator).await?)],
+            Self::Action(action) => match action.into_operation(operator, client).await? {
+                resume @ Operation::Resume { .. } => {
+                    let version = configure::plan_rules_version(operator).await?;
+                    version.into_iter().chain([resume]).collect()
+                }
+                operation => vec![operator.resolve_revocation(operation).await?],
+            },
+            Self::Evict { coordinator, flags } => {
+                plan.eviction = flags;
+                vec![Operation::Evict(coordinator)]
+            }
+            Self::AddCoordinator { description } => {
+                let (registration, addition) =
+                    operator.plan_addition(read_toml(&description)?).await?;
+                registration.into_iter().chain([addition]).collect()
+            }
+        };
+        Ok(plan)
+    }
+}
+
+impl EvictionFlags {
+    /// Evicts `coordinator`. Without `proposal`, it uses an approved one that the coordinators hold, or none.
+    async fn evict(
+        self,
+        operator: &Operator,
+        coordinator: CoordinatorId,
+        proposal: Option<&SignedProposal>,
+    ) -> anyhow::Result<()> {
+        // The evicted coordinator may lead, and ignore orders.
+        let restate = tokio::time::timeout(RESTATE_TIMEOUT, operator.restate_version_1());
+        if !restate.await.is_ok_and(|result| result.is_ok()) {
+            tracing::warn!(
+                "cannot check that orders restate the revocations, the drains and the pause of release 0.1; check `proofgate operator roster` afterwards"
+            );
+        }
+        let options = proofgate_client::EvictionOptions {
+            allows_non_member: self.non_member,
+            accepts_lost_orders: self.accept_lost_orders,
+            accepts_lost_rounds: self.accept_lost_rounds,
+        };
+        let settled = match proposal.cloned() {
+            None => operator.run_eviction(coordinator, options).await?,
+            proposal => (operator.run_approved_eviction(coordinator, options, proposal)).await?,
+        };
+        if let Some(certificate) = settled {
+            let result = certificate
+                .get_publication()
+                .map_or("aborted", |_| "published");
+            print_line(format_args!("round {} is {result}", certificate.round))?;
+        }
+        print_done(&Operation::Evict(coordinator))
+    }
+}
+
+fn print_done(operation: &Operation) -> anyhow::Result<()> {
+    match operation {
+        Operation::Enroll(banks) => print_line(format_args!("done: enroll {} banks", banks.len())),
+        Operation::Configure(_) => print_line("done: configure, from the next round on"),
+        operation => print_line(restore_text(&format!("done: {operation}"))),
+    }
+}
+
 impl StartOptions {
+    async fn plan(self, operator: &Operator) -> anyhow::Result<Plan> {
+        let banks = read_bank_keys(operator, &self.certificates)?;
+        ensure!(
+            !models::have_rounds_begun(operator).await?,
+            TRAINING_HAS_BEGUN
+        );
+        let configuration = match self.settings {
+            Some(path) => Some(Operation::Configure(
+                (configure::ConfigureOptions::from_file(path).plan(operator)).await?,
+            )),
+            None => configure::plan_rules_version(operator).await?,
+        };
+        let model = self.model.read_model()?;
+        let operations = configuration.into_iter().chain([
+            Operation::Enroll(banks),
+            Operation::from_model(&model.0, &model.1)?,
+            Operation::Resume { round_limit: None },
+        ]);
+        Ok(Plan {
+            operations: operations.collect(),
+            model: Some(model),
+            ..Plan::default()
+        })
+    }
+
     /// Every step may be repeated until round 1 opens, so a failed command can be run again.
     async fn run(self, operator: &Operator) -> anyhow::Result<()> {
         let (model, banks) = (
@@ -338,7 +488,7 @@ impl StartOptions {
         );
         ensure!(
             !models::have_rounds_begun(operator).await?,
-            "training has begun; use `proofgate operator resume`, `configure`, `enroll` or `load-model`"
+            TRAINING_HAS_BEGUN
         );
         if let Some(path) = self.settings {
             configure::ConfigureOptions::from_file(path)
@@ -376,8 +526,23 @@ impl Action {
                 check_sites(&operator.get_administration().await?.registry, &nodes)?;
                 Operation::Register(nodes)
             }
-            Self::AddOperator { certificate } => {
-                Operation::AddOperator(read_operator_key(&certificate, get_verifier(operator))?)
+            Self::AddOperator {
+                certificate,
+                role,
+                site,
+                tasks,
+            } => Operation::SetOperator(
+                read_operator_key(&certificate, get_verifier(operator))?,
+                Grant {
+                    role,
+                    site: site.map(SiteId),
+                    tasks: tasks.map(BTreeSet::from_iter),
+                },
+            ),
+            Self::SetThreshold { threshold } => {
+                // Afterwards, these orders would need approvals.
+                operator.restate_version_1().await?;
+                Operation::SetApprovalThreshold(threshold)
             }
             Self::RotateKey { certificate } => get_bank_key(
                 &certificate,
@@ -469,76 +634,4 @@ fn check_sites(registry: &NodeRegistry, nodes: &[(Principal, Registration)]) -> 
         );
     }
     Ok(())
-}
-
-fn print_roster(roster: &Roster, sizes: Option<&BankSizes>, json: bool) -> anyhow::Result<()> {
-    let classes = WeightClasses::from_sizes(sizes);
-    let find_size = |bank: &BankId| {
-        let weight = classes.get_class(*bank).get_nominal_weight();
-        Some((sizes?.sizes.get(bank), weight))
-    };
-    if json {
-        let mut value = serde_json::to_value(roster)?;
-        for (bank, (size, weight)) in
-            (roster.banks.keys()).filter_map(|bank| Some((bank, find_size(bank)?)))
-        {
-            let entry = &mut value["banks"][bank.to_string()];
-            (entry["size"], entry["weight"]) = (size.copied().into(), weight.into());
-        }
-        return print_json(&value);
-    }
-    let exclusions = &roster.exclusions;
-    let banks = roster.banks.iter().map(|(bank, enrollment)| {
-        let size = match find_size(bank) {
-            Some((Some(size), weight)) => format!(", size {size}, weight {weight}"),
-            Some((None, weight)) => format!(", no size, weight {weight}"),
-            None => String::new(),
-        };
-        // No order names the round, so the state after an eviction has 0.
-        let first_round = match enrollment.first_round {
-            0 => String::new(),
-            round => format!(" from round {round}"),
-        };
-        format!(
-            "enrolled bank-{bank} with key {}{first_round}{size}",
-            enrollment.key
-        )
-    });
-    banks
-        .chain(
-            exclusions
-                .revoked_keys
-                .iter()
-                .map(|key| format!("revoked key {key}")),
-        )
-        .chain(
-            exclusions
-                .revoked_principals
-                .iter()
-                .map(|principal| format!("revoked {principal}")),
-        )
-        .chain(
-            exclusions
-                .drained_nodes
-                .iter()
-                .map(|node| format!("drained {node}")),
-        )
-        .try_for_each(print_line)
-}
-
-fn print_record(record: &OperationRecord) -> anyhow::Result<()> {
-    // The end of the year 9999, after which RFC 3339 has no notation.
-    const MAX_UNIX_TIME_S: u64 = 253_402_300_799;
-    let time =
-        SystemTime::UNIX_EPOCH + Duration::from_secs(record.unix_time_s.min(MAX_UNIX_TIME_S));
-    let refusal = record
-        .error
-        .as_ref()
-        .map_or(String::new(), |error| format!(" (refused: {error})"));
-    print_line(format_args!(
-        "{} {} {}{refusal}",
-        humantime::format_rfc3339_seconds(time),
-        record.operator,
-        restore_text(&record.description)
-    ))
 }

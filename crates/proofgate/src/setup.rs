@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
-use proofgate_core::{BlobRef, Member, Principal, Role};
+use proofgate_core::{BlobRef, Consortium, Digest, Member, Principal, Role};
 use proofgate_node::NodeConfig;
 use proofgate_proto::{load_consortium, read_toml};
 use proofgate_transport::{
@@ -17,7 +17,7 @@ use proofgate_transport::{
 
 use crate::{
     authority::SignOptions,
-    consortium::{FloorOption, create_consortium, to_operator_key},
+    consortium::{ApprovalOptions, FloorOption, to_operator_key},
     files::{read_bytes, write_file},
     identity::{describe_coordinator, list_visible_entries, parse_port},
     output::print_line,
@@ -59,6 +59,8 @@ pub struct IssueOptions {
     output: PathBuf,
     #[command(flatten)]
     floor: FloorOption,
+    #[command(flatten)]
+    approvals: ApprovalOptions,
 }
 
 impl SetupCommand {
@@ -168,7 +170,9 @@ impl IssueOptions {
                 .iter()
                 .flat_map(|(_, certificates)| certificates.keys()),
         )?;
-        let text = create_consortium(coordinators, operators, self.floor.participant_floor, None)?;
+        let floor = self.floor.participant_floor;
+        let consortium = Consortium::new(Digest(rand::random()), coordinators, operators, floor);
+        let text = self.approvals.format_consortium(consortium)?;
         let authority = pki::read_certificates(&self.authority.join(CA_CERTIFICATE_FILE))?;
         for (options, certificates) in &issued {
             options.write_certificates(certificates)?;
@@ -300,11 +304,14 @@ fn print_consortium(path: &Path) -> anyhow::Result<()> {
     let charter = consortium.get_charter();
     let operators = (charter.iter())
         .flat_map(|charter| charter.operators.iter().map(|key| key.get_principal()));
-    let names = Vec::from_iter(
-        coordinators
-            .chain(operators)
-            .map(|principal| principal.to_string()),
-    );
+    let describe = |principal| match consortium.admin_sites.get(&principal) {
+        Some(site) => format!("{principal} of site {site}"),
+        None => principal.to_string(),
+    };
+    let names = Vec::from_iter(coordinators.chain(operators).map(describe));
+    if let Some(threshold) = consortium.approval_threshold {
+        print_line(format_args!("the approval threshold is {threshold}"))?;
+    }
     print_line(format_args!(
         "{} pins {}, and has the SHA-256 hash {hash}",
         path.display(),

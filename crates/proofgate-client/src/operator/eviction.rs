@@ -1,13 +1,13 @@
 //! Runs the eviction's state machine against the remaining coordinators. No step goes through the leader.
 
-use std::{future::pending, time::SystemTime};
+use std::future::pending;
 
 use futures::{StreamExt, stream::FuturesUnordered};
 pub use proofgate_core::eviction::EvictionOptions;
 use proofgate_core::{
     Certificate, CoordinatorId, Member, Registration,
     eviction::{Driver, DriverKeys, Request, Response, Step},
-    state::Operation,
+    state::{Operation, SignedProposal},
     timeouts::EVICTION_POLL_INTERVAL,
 };
 use proofgate_proto::{
@@ -19,7 +19,7 @@ use proofgate_proto::{
 use proofgate_transport::{Code, Rpc};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::Operator;
+use super::{Operator, get_unix_time_s};
 use crate::Error;
 
 impl Operator {
@@ -51,15 +51,27 @@ impl Operator {
         evicted: CoordinatorId,
         options: EvictionOptions,
     ) -> Result<Option<Certificate>, Error> {
+        let proposal = self.find_eviction_proposal(evicted).await;
+        self.run_approved_eviction(evicted, options, proposal).await
+    }
+
+    /// Does the same as [`Self::run_eviction`], with this `proposal` instead of one that the coordinators hold.
+    pub async fn run_approved_eviction(
+        &self,
+        evicted: CoordinatorId,
+        options: EvictionOptions,
+        proposal: Option<SignedProposal>,
+    ) -> Result<Option<Certificate>, Error> {
         let identity = self.0.get_identity();
         let keys = DriverKeys {
             operator: identity.get_principal(),
             signing_key: identity.get_signing_key().clone(),
-            unix_time_s: (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()).as_secs(),
+            unix_time_s: get_unix_time_s(),
             nonce: rand::random(),
         };
         let (consortium, committees) = (self.0.0.consortium.clone(), self.0.get_committees());
-        let mut driver = Driver::new(consortium, &committees, keys, evicted, options);
+        let mut driver =
+            Driver::new(consortium, &committees, keys, evicted, options).with_proposal(proposal);
         let (start, mut calls, mut failure) = (Instant::now(), FuturesUnordered::new(), None);
         loop {
             let step = driver.advance(start.elapsed());
@@ -110,10 +122,21 @@ impl Operator {
         }
     }
 
-    /// Adds `new` to the committee, at a site of its own unless one is registered for it. It takes the
-    /// seat of a revoked member if there is one, so that the size of a majority stays the same.
-    /// Returns the operation that it has ordered.
+    /// Orders [`Self::plan_addition`], and returns its last operation.
     pub async fn add_coordinator(&self, new: Member) -> Result<Operation, Error> {
+        let (registration, operation) = self.plan_addition(new).await?;
+        for operation in registration.into_iter().chain([operation.clone()]) {
+            self.operate(operation).await?;
+        }
+        Ok(operation)
+    }
+
+    /// Returns the operations that add `new` to the committee, at a site of its own unless one is registered for it.
+    /// It takes the seat of a revoked member if there is one, so that the size of a majority stays the same.
+    pub async fn plan_addition(
+        &self,
+        new: Member,
+    ) -> Result<(Option<Operation>, Operation), Error> {
         let (administration, committees) =
             (self.get_administration().await?, self.0.get_committees());
         let mut members = committees
@@ -121,17 +144,12 @@ impl Operator {
             .members
             .iter()
             .map(|member| member.id);
-        let operation = match members.find(|&id| administration.roster.is_revoked(id.into())) {
-            None => Operation::AddCoordinator(new),
-            Some(old) => {
-                if administration.registry.get_site(new.id.into()).is_none() {
-                    let nodes = vec![(new.id.into(), Registration::from(&new))];
-                    self.operate(Operation::Register(nodes)).await?;
-                }
-                Operation::ReplaceCoordinator { old, new }
-            }
+        let Some(old) = members.find(|&id| administration.roster.is_revoked(id.into())) else {
+            return Ok((None, Operation::AddCoordinator(new)));
         };
-        self.operate(operation.clone()).await.map(|()| operation)
+        let registration = (administration.registry.get_site(new.id.into()).is_none())
+            .then(|| Operation::Register(vec![(new.id.into(), Registration::from(&new))]));
+        Ok((registration, Operation::ReplaceCoordinator { old, new }))
     }
 
     async fn send_request(
@@ -147,9 +165,9 @@ impl Operator {
             Request::LimitSeals(round) => {
                 Response::Progress(self.call_member(member, LimitSeals(round)).await?)
             }
-            Request::Freeze(eviction, transcript) => {
-                Response::Report((self.call_member(member, Freeze(eviction, transcript))).await?)
-            }
+            Request::Freeze(eviction, transcript, approvals) => Response::Report(
+                (self.call_member(member, Freeze(eviction, transcript, approvals))).await?,
+            ),
             Request::Resolve(resolution) => {
                 Response::Settlement(self.call_member(member, Resolve(resolution)).await?)
             }

@@ -1,22 +1,19 @@
 //! Signs an order, and sends it until it has taken effect once, or is refused.
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use proofgate_core::{
     Digest, Signed,
-    state::{Operation, Order},
+    state::{Approvals, Operation, Order},
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::operator::{FindOrder, GetChainHead, LoadModel, Operate, OrderOutcome};
 use proofgate_transport::{Code, Endpoint, Status, call_hedged, split_into_chunks};
 use tokio::time::{Instant, sleep};
 
-use super::Operator;
+use super::{Operator, get_unix_time_s};
 use crate::{Error, failover::Schedule, observation::Request};
 
 /// A coordinator checks a model, and stores it on a majority, at least this fast.
@@ -31,13 +28,15 @@ const AWAITS_UPGRADE: &str = "the cluster was founded by an earlier release, and
 /// The orders of one command. They share an id, so at most one of them is logged.
 struct OrderAttempts {
     id: Digest,
+    approvals: Option<Approvals>,
     signed: Vec<Arc<Signed<Order>>>,
 }
 
 impl OrderAttempts {
-    fn new() -> Self {
+    fn new(approvals: Option<Approvals>) -> Self {
         Self {
             id: Digest(rand::random()),
+            approvals,
             signed: Vec::new(),
         }
     }
@@ -50,7 +49,7 @@ impl Operator {
         &self,
         create_operation: impl Fn() -> F,
     ) -> Result<Operation, Error> {
-        let mut attempts = OrderAttempts::new();
+        let mut attempts = OrderAttempts::new(None);
         let send = self.send_attempts(&mut attempts, create_operation, Schedule::BULK, Operate);
         let result = send.await;
         self.finish_order(attempts, result).await
@@ -58,15 +57,28 @@ impl Operator {
 
     /// Signs `operation` for the head of the chain, and again whenever another order comes first.
     pub(super) async fn send_order(&self, operation: Operation) -> Result<(), Error> {
-        let create_operation = || std::future::ready(Ok(operation.clone()));
-        self.operate_on_head(create_operation).await.map(drop)
+        self.send_approved_order(operation, None).await
     }
 
-    /// Does the same as [`Self::send_order`], and returns the id of the order. The blobs that `operation`
+    /// Does the same as [`Self::send_order`], with the `approvals` of a proposal whose next step is `operation`.
+    pub(super) async fn send_approved_order(
+        &self,
+        operation: Operation,
+        approvals: Option<Approvals>,
+    ) -> Result<(), Error> {
+        let create_operation = || std::future::ready(Ok(operation.clone()));
+        let mut attempts = OrderAttempts::new(approvals);
+        let send = self.send_attempts(&mut attempts, create_operation, Schedule::BULK, Operate);
+        let result = send.await;
+        self.finish_order(attempts, result).await.map(drop)
+    }
+
+    /// Does the same as [`Self::send_approved_order`], and returns the id of the order. The blobs that `operation`
     /// names are uploaded only if the cluster lacks them, and to one coordinator at a time.
     pub(super) async fn send_model(
         &self,
         operation: Operation,
+        approvals: Option<Approvals>,
         model: &Model,
         optimizer_state: &OptimizerState,
     ) -> Result<Digest, Error> {
@@ -80,7 +92,7 @@ impl Operator {
         };
         let create_operation = || std::future::ready(Ok(operation.clone()));
         let mut targets = self.0.list_coordinators(None).into_iter();
-        let (mut attempts, mut upload_error) = (OrderAttempts::new(), None);
+        let (mut attempts, mut upload_error) = (OrderAttempts::new(approvals), None);
         let result = loop {
             let send = self.send_attempts(&mut attempts, create_operation, schedule, LoadModel);
             let error = match send.await {
@@ -186,6 +198,7 @@ impl Operator {
             description: operation.to_string(),
             cause: cause.clone(),
         };
+        attempts.approvals = None;
         let create_record = || std::future::ready(Ok(record.clone()));
         match (self.send_attempts(&mut attempts, create_record, Schedule::BULK, Operate)).await {
             // A third coordinator has logged the order itself first.
@@ -260,7 +273,8 @@ impl Operator {
             cluster_id: self.0.get_committees().get_latest().cluster_id,
             id: attempts.id,
             previous: head.unwrap_or_default(),
-            unix_time_s: (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()).as_secs(),
+            unix_time_s: get_unix_time_s(),
+            approvals: attempts.approvals.clone(),
             operation,
         };
         let identity = self.0.get_identity();

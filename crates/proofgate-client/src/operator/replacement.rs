@@ -2,7 +2,7 @@
 
 use proofgate_core::{
     BlobRef, ModelState,
-    state::{ModelChange, Operation, OperationError, Phase},
+    state::{ModelChange, Operation, OperationError, Order, Phase, SignedProposal},
 };
 use proofgate_model::{Model, OptimizerState};
 
@@ -39,14 +39,13 @@ impl Operator {
         self.follow_change(change).await
     }
 
-    /// Restores the model, the optimizer state and the bounds after `round`, where 0 is the initial
-    /// model. It aborts the round in progress. `files` are the encoded model and optimizer state, which
-    /// are needed if the cluster no longer keeps them.
-    pub async fn roll_back(
+    /// Returns what `round` has certified, where 0 is the initial model. `files` are the encoded model and optimizer
+    /// state, which are needed if the cluster no longer keeps them.
+    pub async fn fetch_certified_model(
         &self,
         round: u64,
         files: Option<[bytes::Bytes; 2]>,
-    ) -> Result<ReplacementProgress, Error> {
+    ) -> Result<(ModelState, (Model, OptimizerState)), Error> {
         let (state, sources) = match self.get_ordered_state().await?.initial_model {
             // The announcement of round 1 names it too, but expires.
             Some((state, _)) if round == 0 => (state, self.0.get_round().await?.sources),
@@ -72,10 +71,45 @@ impl Operator {
                 OptimizerState::decode(optimizer_state)?,
             ))
         };
-        let (model, optimizer_state) = run_computation(decode).await?;
+        Ok((state, run_computation(decode).await?))
+    }
+
+    /// Restores the model, the optimizer state and the bounds after `round`, and aborts the round in progress. The
+    /// arguments are those of [`Self::fetch_certified_model`].
+    pub async fn roll_back(
+        &self,
+        round: u64,
+        files: Option<[bytes::Bytes; 2]>,
+    ) -> Result<ReplacementProgress, Error> {
+        let (state, (model, optimizer_state)) = self.fetch_certified_model(round, files).await?;
         let change = self
             .order_change(state, Some(round), &model, &optimizer_state)
             .await?;
+        self.complete_rollback(change, round).await
+    }
+
+    /// Waits for the replacement that the applied `proposal` has ordered, if there is one. For a rollback, it aborts the
+    /// round in progress.
+    pub async fn follow_proposed_change(
+        &self,
+        proposal: &SignedProposal,
+    ) -> Result<Option<ReplacementProgress>, Error> {
+        let Some(&Operation::ReplaceModel(change)) = proposal.operations.last() else {
+            return Ok(None);
+        };
+        let is_step = |order: &Order| order.is_step_of(&proposal.approvals.proposal);
+        let ordered = self.find_ordered_change(change, is_step).await?;
+        Ok(Some(match change.source_round {
+            Some(round) => self.complete_rollback(ordered, round).await?,
+            None => self.follow_change(ordered).await?,
+        }))
+    }
+
+    async fn complete_rollback(
+        &self,
+        change: OrderedChange,
+        round: u64,
+    ) -> Result<ReplacementProgress, Error> {
         loop {
             let progress = self.follow_change(change).await?;
             let ReplacementProgress::AwaitsRound(current) = progress else {
@@ -94,6 +128,25 @@ impl Operator {
         }
     }
 
+    /// Returns what an order states to replace the model by `state`, which is that of `model`.
+    pub async fn create_model_change(
+        &self,
+        state: ModelState,
+        source_round: Option<u64>,
+        model: &Model,
+    ) -> Result<ModelChange, Error> {
+        // No round could open and carry out the order, which would take effect at the next enrollment.
+        if self.get_administration().await?.roster.banks.is_empty() {
+            return Err(Error::OperationRefused(OperationError::NoBank.to_string()));
+        }
+        Ok(ModelChange {
+            state,
+            dimension: model.get_dimension() as u64,
+            source_round,
+            ended_round: self.0.get_ended_round(),
+        })
+    }
+
     async fn order_change(
         &self,
         state: ModelState,
@@ -101,23 +154,25 @@ impl Operator {
         model: &Model,
         optimizer_state: &OptimizerState,
     ) -> Result<OrderedChange, Error> {
-        // No round could open and carry out the order, which would take effect at the next enrollment.
-        if self.get_administration().await?.roster.banks.is_empty() {
-            return Err(Error::OperationRefused(OperationError::NoBank.to_string()));
-        }
-        let change = ModelChange {
-            state,
-            dimension: model.get_dimension() as u64,
-            source_round,
-            ended_round: self.0.get_ended_round(),
-        };
+        let change = self.create_model_change(state, source_round, model).await?;
         let operation = Operation::ReplaceModel(change);
-        let id = self.send_model(operation, model, optimizer_state).await?;
+        let id = self
+            .send_model(operation, None, model, optimizer_state)
+            .await?;
+        self.find_ordered_change(change, |order| order.id == id)
+            .await
+    }
+
+    async fn find_ordered_change(
+        &self,
+        change: ModelChange,
+        is_match: impl Fn(&Order) -> bool,
+    ) -> Result<OrderedChange, Error> {
         let chain = self.get_ordered_state().await?.chain;
-        let position = (chain.get_orders().iter()).position(|order| order.statement.id == id);
+        let position = (chain.get_orders().iter()).rposition(|order| is_match(&order.statement));
         let order_index = position.ok_or_else(|| {
             Error::Inconsistent(format!(
-                "the operators' chain lacks the confirmed order {id}"
+                "the operators' chain lacks the confirmed order to {change}"
             ))
         })?;
         Ok(OrderedChange {

@@ -115,6 +115,7 @@ impl Service {
             id: Digest(rand::random()),
             previous: self.chain_head,
             unix_time_s: 0,
+            approvals: None,
             operation,
         };
         self.chain_head = order.compute_digest();

@@ -11,7 +11,10 @@ use crate::{
     AbortReason, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest,
     Endorsed, Member, Principal, Signed, Statement, encoding,
     signer::{Eviction, Report, Resolution, SealProgress, Settlement, Tally},
-    state::{ClusterState, Operation, Order, ReceiptBatch, Restart, RestartOrder, Transcript},
+    state::{
+        Approvals, ClusterState, Operation, OperationError, Order, ReceiptBatch, Restart,
+        RestartOrder, SignedProposal, Transcript,
+    },
     timeouts::{EVICTION_ABSENCE_TIMEOUT, EVICTION_POLL_INTERVAL, compute_finish_timeout},
 };
 
@@ -73,6 +76,7 @@ pub struct Driver {
     consortium: Consortium,
     keys: DriverKeys,
     evicted: CoordinatorId,
+    proposal: Option<SignedProposal>,
     options: EvictionOptions,
     /// The published rounds whose receipts or audit data the restart drops.
     lost_rounds: Vec<u64>,
@@ -115,6 +119,7 @@ impl Driver {
             consortium,
             keys,
             evicted,
+            proposal: None,
             options,
             lost_rounds: Vec::new(),
             must_pause: false,
@@ -127,6 +132,12 @@ impl Driver {
             own,
             settled_certificate: None,
         }
+    }
+
+    /// Sets the approved proposal, whose last step is the eviction. Without one, a single admin must suffice.
+    pub fn with_proposal(mut self, proposal: Option<SignedProposal>) -> Self {
+        self.proposal = proposal;
+        self
     }
 
     /// Returns the published rounds whose receipts or audit data this attempt drops.
@@ -266,6 +277,7 @@ impl Driver {
             return Err(EvictionError::Replaced { evicted, member });
         }
         self.check_order_witnesses()?;
+        self.append_orders(1)?;
         self.epoch = frozen_epoch.unwrap_or(0).max(epoch) + 1;
         if is_interrupted {
             return Ok(self.freeze_signers());
@@ -336,7 +348,11 @@ impl Driver {
             orders: self.state.operator_chain.get_orders().to_vec(),
             ..Transcript::default()
         };
-        let request = Request::Freeze(self.sign(eviction.clone()), transcript);
+        let request = Request::Freeze(
+            self.sign(eviction.clone()),
+            transcript,
+            self.get_approvals(),
+        );
         self.send(Phase::Freeze(eviction), request)
     }
 
@@ -460,7 +476,7 @@ impl Driver {
                 let (rounds, absent) = (self.lost_rounds.clone(), self.list_absent());
                 return Err(EvictionError::LostRounds { rounds, absent });
             }
-            return Ok(self.install_restart());
+            return self.install_restart();
         };
         let request =
             Request::SignReceipts(certificate.clone(), self.own.committee_changes.clone());
@@ -516,27 +532,41 @@ impl Driver {
         self.complete_receipts(round)
     }
 
-    /// Appends one order per epoch up to this attempt's, and signs the state that follows.
-    fn install_restart(&mut self) -> Step {
+    /// Returns the chain with the orders of this eviction, `eviction_count` of which evict. Fails unless each is authorized.
+    fn append_orders(
+        &self,
+        eviction_count: u32,
+    ) -> Result<Vec<Arc<Signed<Order>>>, OperationError> {
         let mut chain = self.state.operator_chain.clone();
-        let evictions =
-            (self.state.get_epoch()..self.epoch).map(|_| Operation::Evict(self.evicted));
-        for (index, operation) in self
-            .register_members()
-            .into_iter()
-            .chain(self.must_pause.then_some(Operation::Pause))
-            .chain(evictions)
-            .enumerate()
-        {
-            chain.push(Arc::new(self.sign(Order {
+        let mut operations = match &self.proposal {
+            Some(proposal) => proposal.list_remaining(&chain).to_vec(),
+            None => Vec::from_iter(self.state.find_missing_registration(&self.consortium)),
+        };
+        operations.retain(|operation| matches!(operation, Operation::Register(_)));
+        operations.extend(self.must_pause.then_some(Operation::Pause));
+        operations.extend((0..eviction_count).map(|_| Operation::Evict(self.evicted)));
+        for (index, operation) in operations.into_iter().enumerate() {
+            let order = self.sign(Order {
                 cluster_id: self.consortium.cluster_id,
                 id: Digest::compute(&encoding::encode(&(self.keys.nonce, index))),
                 previous: chain.get_head(),
                 unix_time_s: self.keys.unix_time_s,
+                approvals: (self.get_approvals()).filter(|_| operation != Operation::Pause),
                 operation,
-            })));
+            });
+            (self.state.get_authority().with_chain(&chain)).check_order(&order)?;
+            chain.push(order.into());
         }
-        self.own.orders = chain.get_orders().to_vec();
+        Ok(chain.get_orders().to_vec())
+    }
+
+    fn get_approvals(&self) -> Option<Approvals> {
+        self.proposal.as_ref().map(|it| it.approvals.clone())
+    }
+
+    /// Appends one order per epoch up to this attempt's, and signs the state that follows.
+    fn install_restart(&mut self) -> Result<Step, EvictionError> {
+        self.own.orders = self.append_orders(self.epoch.saturating_sub(self.state.get_epoch()))?;
         self.restore_state();
         let voters = self.list_remaining().map(|member| member.id).collect();
         self.state.retire_leavers(&voters);
@@ -546,38 +576,8 @@ impl Driver {
             state: Digest::compute(&state),
             voters,
         });
-        self.send(
-            Phase::Install,
-            Request::InstallRestart(Restart { order, state }),
-        )
-    }
-
-    /// Returns the order that pins the key of each member whose own order is lost. Its last copy can be at
-    /// the member that it has replaced, which is not asked. After an upgrade from version 1, it also pins the
-    /// site of each replacement, which the order to evict would otherwise change.
-    fn register_members(&self) -> Option<Operation> {
-        let (committees, registry) = (&self.state.committees, &self.state.registry);
-        let latest = committees.get_latest();
-        let previous = (latest.version.checked_sub(1))
-            .and_then(|version| committees.list_committees().nth(version as usize));
-        let members = latest.members.iter().enumerate();
-        let unregistered =
-            members.filter(|(_, member)| registry.get_key(member.id.into()).is_none());
-        let mut nodes = Vec::from_iter(unregistered.map(|(index, member)| {
-            let replaced = previous
-                .and_then(|it| it.members.get(index))
-                .map(|old| old.id);
-            (
-                member.id.into(),
-                registry.derive_registration(member, replaced),
-            )
-        }));
-        if self.consortium.get_founding_charter().is_none() {
-            nodes.extend(registry.list_nodes().filter(|(node, entry)| {
-                node.role == crate::Role::Coordinator && entry.site.0 != node.id
-            }));
-        }
-        (!nodes.is_empty()).then_some(Operation::Register(nodes))
+        let request = Request::InstallRestart(Restart { order, state });
+        Ok(self.send(Phase::Install, request))
     }
 
     fn list_remaining(&self) -> impl Iterator<Item = &Member> {

@@ -25,7 +25,7 @@ pub use responder::Responder;
 use crate::{
     AcceptanceBatch, Announcement, Certificate, Committee, Endorsed, Signed,
     signer::{Eviction, Report, Resolution, SealProgress, SignedSettlement},
-    state::{Restart, Transcript},
+    state::{Approvals, Restart, Transcript},
 };
 
 /// What the driver asks of a member. Each request is harmless when repeated or delayed.
@@ -39,8 +39,8 @@ pub enum Request {
     /// Lets the signer seal no round after this one for a while, and asks for its [`SealProgress`].
     LimitSeals(u64),
     /// Freezes the signer, and asks for its [`Report`]. The transcript has the committees and the orders, with
-    /// which a member whose disk is empty verifies the order.
-    Freeze(Signed<Eviction>, Transcript),
+    /// which a member whose disk is empty verifies the order and its approvals.
+    Freeze(Signed<Eviction>, Transcript, Option<Approvals>),
     /// Asks for the [`SignedSettlement`].
     Resolve(Resolution),
     /// Asks for a signature on all acceptances of a published round, with every committee change.

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use super::MemberState;
 use crate::{
-    BlobRef, Consortium, Endorsed, Participants, Principal, Signed, Statement, Violation,
+    BlobRef, Consortium, CoordinatorId, Endorsed, OperatorRole, Participants, Principal, PublicKey,
+    Role, Signed, Statement, Violation,
     signer::{Eviction, RecordSummary},
     state::{
-        ClusterState, Operation, Order, ReceiptBatch, Restart, RestartOrder, StateError, Transcript,
+        Approvals, ClusterState, Operation, OperatorChain, Order, OrderedState, ReceiptBatch,
+        Restart, RestartOrder, StateError, Transcript,
     },
 };
 
@@ -39,11 +41,17 @@ impl Responder<'_> {
 
     /// Returns the chain of the log, or that of the order record if the log lacks one of its orders.
     pub fn get_orders(&self) -> &[Arc<Signed<Order>>] {
-        let chain = &self.state.operator_chain;
-        match &self.record.order_record {
-            Some(record) if !record.is_covered_by(chain) => record.get_orders(),
-            _ => chain.get_orders(),
-        }
+        self.record.select_orders(&self.state.operator_chain)
+    }
+
+    /// Returns whether [`Self::get_orders`] make `operator` an admin with `key`. Until the upgrade from version 1,
+    /// every operator is one.
+    pub fn is_admin(&self, operator: Principal, key: PublicKey) -> bool {
+        let mut chain = OperatorChain::new(self.consortium);
+        (self.get_orders().iter()).for_each(|order| chain.push(order.clone()));
+        let role = chain.get_grant(operator).map(|grant| grant.role);
+        chain.get_charter().is_none()
+            || (chain.get_key(operator), role) == (Some(key), Some(OperatorRole::Admin))
     }
 
     /// Returns the answer to `ReadTranscript`. `read_participants` reads a blob from the local disk: the
@@ -78,23 +86,63 @@ impl Responder<'_> {
         }
     }
 
-    /// Checks that an operator of the chain in `transcript` has signed `eviction`, and returns whether it is
-    /// for a later epoch. If so, the signer freezes and the coordinator suspends itself before it answers.
+    /// Checks that an admin of the chain in `transcript` has signed `eviction`, with the `approvals` that it needs.
+    /// Returns whether it is for a later epoch. If so, the signer freezes and the coordinator suspends itself before it
+    /// answers.
     pub fn check_freeze(
         &self,
         eviction: &Signed<Eviction>,
         transcript: &Transcript,
+        approvals: Option<&Approvals>,
     ) -> Result<bool, Violation> {
         let ordered = ClusterState::restore(self.consortium, &[transcript]);
         ordered.operator_chain.verify(eviction)?;
         let (signer, domain) = (eviction.signer, Eviction::DOMAIN);
-        if self.is_revoked(signer)
-            || ordered.roster.is_revoked(signer)
-            || ordered.operator_chain.get_head() != eviction.statement.order
+        if self.is_revoked(signer) || ordered.operator_chain.get_head() != eviction.statement.order
         {
             return Err(Violation::WrongContext { signer, domain });
         }
+        let (authority, evicted) = (ordered.get_authority(), eviction.statement.evicted);
+        (authority.check_eviction(signer, evicted, approvals))
+            .and_then(|()| {
+                let operation = Operation::Evict(evicted);
+                approvals.map_or(Ok(()), |it| authority.check_current(&operation, it))
+            })
+            .map_err(|cause| Violation::Unauthorized(signer, cause))?;
+        self.check_dropped_orders(&ordered, signer, evicted, approvals)?;
         Ok(eviction.statement.epoch > self.get_epoch())
+    }
+
+    /// An eviction may drop orders of this coordinator, since a lying leader can fork the chain. But `signer` must not
+    /// gain its authority that way, as by a chain that ends before the threshold was raised. So if the chain of `next`
+    /// drops an order that bears on the eviction, this coordinator's own chain must authorize it too.
+    fn check_dropped_orders(
+        &self,
+        next: &ClusterState,
+        signer: Principal,
+        evicted: CoordinatorId,
+        approvals: Option<&Approvals>,
+    ) -> Result<(), Violation> {
+        let own = self.get_orders();
+        let pairs = own.iter().zip(next.operator_chain.get_orders());
+        let kept_count = (pairs.take_while(|(own, next)| own.signature == next.signature)).count();
+        let is_relevant = |order: &Arc<Signed<Order>>| match order.statement.operation {
+            Operation::SetApprovalThreshold(_)
+            | Operation::SetOperator(..)
+            | Operation::Evict(_) => true,
+            Operation::Revoke(principal) => principal.role == Role::Operator,
+            // Any other key could make a lagging member refuse the eviction this way.
+            Operation::WithdrawApproval(_) => {
+                approvals.is_some_and(|it| it.signatures.contains_key(&order.signer))
+            }
+            _ => false,
+        };
+        if !own.iter().skip(kept_count).any(is_relevant) {
+            return Ok(());
+        }
+        (OrderedState::replay(self.consortium, &next.committees, own)?.get_authority())
+            .check_eviction(signer, evicted, approvals)
+            .map_err(|cause| Violation::Unauthorized(signer, cause))
     }
 
     /// Returns whether the restart of `order`, which a peer has sent, is worth downloading and verifying. The
@@ -105,8 +153,13 @@ impl Responder<'_> {
         order: &Signed<RestartOrder>,
         other_orders: &[Signed<RestartOrder>],
     ) -> bool {
-        let is_signed =
-            self.state.operator_chain.verify(order).is_ok() && !self.is_restart_revoked(order);
+        let is_signed = self.state.operator_chain.verify(order).is_ok()
+            && (self
+                .state
+                .get_authority()
+                .check_role(order.signer, OperatorRole::Admin))
+            .is_ok()
+            && !self.is_restart_revoked(order);
         self.is_due(order.statement.epoch) && (is_signed || other_orders.contains(order))
     }
 
@@ -118,7 +171,18 @@ impl Responder<'_> {
         if self.is_restart_revoked(&restart.order) {
             return Err(StateError::Unsupported("restart order"));
         }
-        restart.verify(self.consortium, self.state).map(|_| true)
+        let next = restart.verify(self.consortium, self.state)?;
+        // A new disk needs the restart of an eviction that its order record has, whatever has followed it.
+        if let Some((evicted, order)) = next.operator_chain.find_last_eviction()
+            && self
+                .get_orders()
+                .iter()
+                .all(|own| own.signature != order.signature)
+        {
+            let approvals = order.statement.approvals.as_ref();
+            self.check_dropped_orders(&next, order.signer, evicted, approvals)?;
+        }
+        Ok(true)
     }
 
     /// Returns whether the signer of `order` is revoked. A new disk still needs the restart of an eviction that its

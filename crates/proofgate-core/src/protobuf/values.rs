@@ -34,10 +34,13 @@ impl Canonical for crate::BankSizes {}
 impl Canonical for crate::Certificate {}
 impl Canonical for crate::Charter {}
 impl Canonical for crate::Committee {}
+impl Canonical for crate::Grant {}
 impl Canonical for crate::Member {}
 impl Canonical for crate::ModelState {}
 impl Canonical for crate::Refusal {}
+impl Canonical for crate::state::Approvals {}
 impl Canonical for crate::state::CheckpointPolicy {}
+impl Canonical for crate::state::SignedProposal {}
 impl Canonical for signer::Eviction {}
 impl Canonical for signer::ReleaseKey {}
 impl Canonical for signer::Seal {}

@@ -25,7 +25,7 @@ use crate::{
     AbortReason, AcceptanceBatch, Announcement, Certificate, Committee, CommitteeChain, Consortium,
     CoordinatorId, Digest, Endorsed, ModelState, Principal, RoundResult, Signed, Statement,
     encoding,
-    state::{Order, OrderedState},
+    state::{OperatorChain, Order, OrderedState},
 };
 
 /// What an operator's order says. The caller verifies the order.
@@ -92,6 +92,16 @@ pub struct RecordSummary {
     pub committee_change: Option<Endorsed<Committee>>,
     /// The orders that it has applied, unless it has never recorded them.
     pub order_record: Option<Arc<OrderRecord>>,
+}
+
+impl RecordSummary {
+    /// Returns the orders of `chain`, or those of the order record if `chain` lacks one of them.
+    pub fn select_orders<'a>(&'a self, chain: &'a OperatorChain) -> &'a [Arc<Signed<Order>>] {
+        match &self.order_record {
+            Some(record) if !record.is_covered_by(chain) => record.get_orders(),
+            _ => chain.get_orders(),
+        }
+    }
 }
 
 /// How far a signer is from ending what it has sealed. Each field is a round number, or 0.

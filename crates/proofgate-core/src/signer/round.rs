@@ -250,14 +250,14 @@ impl Signer {
     ) -> Result<(Subject, Digest), Denial> {
         let (round, _) = self.enter_round(state)?;
         let request = round.abort_request.as_ref().ok_or(Denial::NotReady)?;
-        let is_by_operator = matches!(request.reason, AbortReason::Operator { .. });
+        let is_ordered = self.may_abort_sealed(state, round, &request.reason);
         let signed_state = &mut self.record.signed_state;
         let has_published = signed_state
             .certificate
             .is_some_and(|signed| !signed.is_abort);
         let vote = Vote {
             request_index: round.dismissed_abort_count,
-            is_consent: !has_published && (is_by_operator || !signed_state.is_sealed),
+            is_consent: !has_published && (is_ordered || !signed_state.is_sealed),
         };
         if vote.is_consent {
             signed_state.consent = signed_state.consent.max(Some(vote.request_index));
@@ -283,11 +283,29 @@ impl Signer {
             };
             let keeps_model = certificate.is_end_of(&announcement) && is_model_allowed;
             rules.check(Rule::AbortKeepsModel, keeps_model)?;
-            let is_by_operator = matches!(reason, AbortReason::Operator { .. });
-            let is_allowed = is_by_operator || !self.record.signed_state.is_sealed;
+            let is_allowed =
+                !self.record.signed_state.is_sealed || self.may_abort_sealed(state, round, reason);
             rules.check(Rule::OperatorAbortsAfterSeal, is_allowed)?;
         }
         self.promise_certificate(certificate)
+    }
+
+    /// Returns whether `reason` can abort `round` after its seal. Coordinators may then know a sum that is never
+    /// published, so one operator's order suffices only under an approval threshold of 1.
+    fn may_abort_sealed(&self, state: &ClusterState, round: &Round, reason: &AbortReason) -> bool {
+        let mut threshold = self.consortium.approval_threshold.unwrap_or(1);
+        let mut orders = state.operator_chain.get_orders().iter();
+        let is_approved = orders.any(|order| match order.statement.operation {
+            Operation::SetApprovalThreshold(next) => {
+                threshold = next;
+                false
+            }
+            Operation::Abort { round: number, .. } if number == round.get_number() => {
+                threshold == 1 || order.statement.approvals.is_some()
+            }
+            _ => false,
+        });
+        matches!(reason, AbortReason::Operator { .. }) && (is_approved || threshold == 1)
     }
 
     /// Returns the replacement that an operator has ordered for the round of `announcement`. It verifies

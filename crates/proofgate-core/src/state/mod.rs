@@ -15,6 +15,8 @@
 )]
 
 mod admission;
+mod approval;
+mod authority;
 mod bodies;
 mod body_reports;
 mod certification;
@@ -40,8 +42,10 @@ mod operate;
 mod operation;
 mod operation_error;
 mod order;
+mod order_encoding;
 mod ordered_state;
 mod proposal;
+mod proposal_pool;
 mod registration;
 mod replacement;
 mod restart;
@@ -65,6 +69,8 @@ use std::{
 };
 
 pub use admission::MAX_ATTEMPTS;
+pub use approval::{Approvals, PROPOSAL_LIFETIME, Proposal, SignedProposal};
+pub use authority::{Authority, AuthorityError};
 pub use body_reports::{BodyReport, BodyReports, Holder};
 use bytes::Bytes;
 pub use changes::Changes;
@@ -80,6 +86,7 @@ pub use order::{OperationRecord, OperatorChain, Order};
 pub use ordered_state::OrderedState;
 use proofgate_model::TrainingPlan;
 pub use proposal::{MAX_COMMITMENT_MESSAGE_BYTES, MAX_ORDER_BYTES};
+pub use proposal_pool::{MAX_PROPOSAL_BYTES, PoolError, ProposalPool};
 pub use replacement::{derive_model_round, find_due_replacement};
 pub use restart::{Restart, RestartOrder};
 pub use roster::{Enrollment, Exclusions, Roster};
@@ -106,7 +113,7 @@ impl ClusterState {
             next_committee: None,
             roster: Arc::default(),
             registry: Arc::new(consortium.coordinators.iter().collect()),
-            operator_chain: OperatorChain::new(consortium.get_founding_charter()),
+            operator_chain: OperatorChain::new(consortium),
             settings: RoundSettings::create_initial(),
             round_limit: Some(0),
             model: None,

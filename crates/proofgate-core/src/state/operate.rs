@@ -25,9 +25,6 @@ impl ClusterState {
         operation: Operation,
         changes: &mut Changes,
     ) -> Result<(), OperationError> {
-        if self.roster.is_revoked(operator) {
-            return Err(OperationError::Revoked(operator));
-        }
         match operation {
             Operation::LoadModel { .. } if self.get_next_round_number() > 1 => {
                 return Err(OperationError::ModelAfterFirstRound);
@@ -43,9 +40,6 @@ impl ClusterState {
             }
             Operation::Enroll(banks) => self.enroll(banks)?,
             Operation::RotateKey(bank, key) => self.rotate_key(bank, key)?,
-            Operation::Revoke(principal) if principal == operator => {
-                return Err(OperationError::SelfRevocation(operator));
-            }
             Operation::Revoke(principal) => self.revoke(principal, changes)?,
             Operation::RevokeNonMember(id) if self.may_be_admitted(id) => {
                 return Err(OperationError::AlreadyAdmitted(id));
@@ -62,6 +56,10 @@ impl ClusterState {
             Operation::AddCoordinator(new) => self.order_succession(None, new)?,
             Operation::Register(nodes) => self.register_nodes(nodes)?,
             Operation::AddOperator(operator) => self.check_new_operator(operator)?,
+            Operation::SetOperator(..) | Operation::SetApprovalThreshold(_) => {
+                self.check_key_operation(&operation)?
+            }
+            Operation::WithdrawApproval(_) => {}
             Operation::Upgrade(upgrade) => self.upgrade_cluster(*upgrade)?,
             #[expect(clippy::unreachable, reason = "`apply` calls `check_command` first")]
             Operation::Evict(_) => unreachable!("check_command refuses an eviction"),
@@ -256,7 +254,7 @@ impl ClusterState {
         changes: &mut Changes,
     ) -> Result<(), OperationError> {
         match operation.find_revoked_bank() {
-            Some(bank) if !self.roster.is_revoked(operator) => match operation {
+            Some(bank) => match operation {
                 Operation::RotateKey(_, key) => {
                     self.rotate_key(bank, key)?;
                     self.refuse_revoked_bank(bank, changes);
@@ -393,7 +391,8 @@ impl ClusterState {
         {
             return;
         }
-        let result = operate(self, operator, statement.operation.clone(), changes);
+        let result = (self.get_authority().check_order(&order).map_err(Into::into))
+            .and_then(|()| operate(self, operator, statement.operation.clone(), changes));
         let error = result.as_ref().err().map(ToString::to_string);
         (self.operations).push(OperationRecord::new(&order, error).into());
         if result.is_ok() {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{CheckpointPolicy, Upgrade};
 use crate::{
-    BankId, BankSizes, CoordinatorId, Member, ModelState, OperatorKey, Principal, PublicKey,
-    Registration, RoundSettings,
+    BankId, BankSizes, CoordinatorId, Digest, Grant, Member, ModelState, OperatorKey, Principal,
+    PublicKey, Registration, RoundSettings,
 };
 
 pub(super) const MAX_REASON_BYTES: usize = 1_000;
@@ -58,13 +58,13 @@ pub enum Operation {
     },
     /// Pins the keys and the sites of nodes. An ingest node or a verifier gets no work before that.
     Register(Vec<(Principal, Registration)>),
-    /// Pins the key of a further operator.
+    /// Pins the key of an admin without a site. Stored chains have it; new orders use [`Self::SetOperator`].
     AddOperator(OperatorKey),
     /// Pins the operators' keys, the sites and the floor of a cluster that was founded in version 1.
     Upgrade(Box<Upgrade>),
     /// Adds a coordinator, with an id that was never used, between two rounds once it has caught up.
     AddCoordinator(Member),
-    /// Revokes a coordinator and the other nodes of its site. It takes effect through a
+    /// Revokes a coordinator, and the other nodes and the operators of its site. It takes effect through a
     /// [`Restart`](super::Restart), never through the log.
     Evict(CoordinatorId),
     /// Replaces or removes the banks' sizes, from the next round on.
@@ -86,9 +86,25 @@ pub enum Operation {
     },
     /// Signs the revocations of keys that version 1 has made, so that an eviction keeps them.
     RestateRevokedKeys(BTreeSet<PublicKey>),
+    /// Pins the key of an operator with its grant, or changes the grant of a pinned key.
+    SetOperator(OperatorKey, Grant),
+    /// Sets the number of sites whose admins must approve an order.
+    SetApprovalThreshold(u32),
+    /// Voids the signer's approval of the proposal with this id.
+    WithdrawApproval(Digest),
 }
 
 impl Operation {
+    /// Returns the model and the optimizer state whose blobs this operation needs.
+    pub fn find_model(&self) -> Option<ModelState> {
+        match *self {
+            Self::LoadModel { state, .. } | Self::ReplaceModel(ModelChange { state, .. }) => {
+                Some(state)
+            }
+            _ => None,
+        }
+    }
+
     /// Creates the operation that loads `model` and `optimizer_state`.
     pub fn from_model(model: &Model, optimizer_state: &OptimizerState) -> Result<Self, ModelError> {
         Ok(Self::LoadModel {
@@ -155,6 +171,16 @@ impl fmt::Display for Operation {
                 operator.get_principal(),
                 operator.key
             ),
+            Self::SetOperator(operator, grant) => write!(
+                formatter,
+                "pin {} with key {} as {grant}",
+                operator.get_principal(),
+                operator.key
+            ),
+            Self::SetApprovalThreshold(threshold) => {
+                write!(formatter, "set the approval threshold to {threshold}")
+            }
+            Self::WithdrawApproval(id) => write!(formatter, "withdraw the approval of {id:.32}"),
             Self::Upgrade(upgrade) => write!(
                 formatter,
                 "upgrade with participant_floor {} and the nodes [{}]",

@@ -9,8 +9,8 @@ use crate::{BankId, ConsortiumError, CoordinatorId, Principal, PublicKey, RangeE
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "the messages document the variants")]
 pub enum OperationError {
-    #[error("{0} is revoked")]
-    Revoked(Principal),
+    #[error(transparent)]
+    Unauthorized(#[from] super::AuthorityError),
     #[error("a model can be loaded only before round 1")]
     ModelAfterFirstRound,
     #[error("no model is loaded")]
@@ -49,12 +49,16 @@ pub enum OperationError {
     KeyNotRevoked(PublicKey),
     #[error("{0}")]
     RecordedRefusal(String),
-    #[error("round {0} was not aborted: a coordinator has already signed its model")]
+    #[error(
+        "round {0} was not aborted: a coordinator has already signed its model, or its seal, after which an abort needs approvals"
+    )]
     AbortDismissed(u64),
     #[error("{0} is not a node")]
     NotANode(Principal),
-    #[error("{0} cannot revoke itself")]
-    SelfRevocation(Principal),
+    #[error("the role {0} needs a site")]
+    MissingSite(crate::OperatorRole),
+    #[error("only a reader or an auditor has a list of tasks, and it names at least one")]
+    InvalidTasks,
     #[error("revoking {0} would leave no majority of coordinators")]
     NoMajorityLeft(Principal),
     #[error(

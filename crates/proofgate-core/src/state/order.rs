@@ -5,14 +5,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::Operation;
+use super::{Approvals, Operation};
 use crate::{
-    Announcement, Charter, Digest, Principal, PublicKey, RoundSettings, Signed, Statement,
-    Violation,
+    Announcement, Charter, Consortium, Digest, Grant, Principal, PublicKey, RoundSettings, Signed,
+    Statement, Violation, encoding,
 };
 
 /// What an operator signs.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Order {
     /// The cluster.
     pub cluster_id: Digest,
@@ -20,10 +20,12 @@ pub struct Order {
     pub id: Digest,
     /// The head of the chain. An order that names another is ignored, and may be signed again.
     pub previous: Digest,
-    /// The operator's clock, in seconds since 1970. It is recorded and decides nothing.
+    /// The operator's clock, in seconds since 1970. It is recorded, and compared with the expiry of `approvals`.
     pub unix_time_s: u64,
     /// What to do.
     pub operation: Operation,
+    /// The admins' approvals of a proposal whose next step is `operation`, unless the signer alone may order it.
+    pub approvals: Option<Approvals>,
 }
 
 impl Statement for Order {
@@ -43,6 +45,9 @@ pub struct OperationRecord {
     pub description: String,
     /// Why it was refused, if it was.
     pub error: Option<String>,
+    /// Whose signatures the order carries as approvals.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub approvers: Vec<Principal>,
 }
 
 impl OperationRecord {
@@ -54,6 +59,9 @@ impl OperationRecord {
             unix_time_s: order.statement.unix_time_s,
             description: order.statement.operation.to_string(),
             error,
+            approvers: Vec::from_iter(
+                (order.statement.approvals.iter()).flat_map(|it| it.signatures.keys().copied()),
+            ),
         }
     }
 }
@@ -66,14 +74,30 @@ pub struct OperatorChain {
     pub(crate) added_keys: BTreeMap<Principal, PublicKey>,
     pub(crate) orders: Vec<Arc<Signed<Order>>>,
     pub(crate) head: Digest,
+    /// An operator without an entry is an admin without a site.
+    pub(crate) grants: BTreeMap<Principal, Grant>,
+    /// `None` until `consortium.toml` or an order sets it. One admin then suffices.
+    pub(crate) approval_threshold: Option<u32>,
+    /// Under a threshold above 1, the length of each operator's orders since the latest approved one.
+    pub(crate) unapproved_bytes: BTreeMap<Principal, u64>,
 }
 
 impl OperatorChain {
-    /// Starts a chain. Without a `charter`, its first order must be [`Operation::Upgrade`].
-    pub fn new(charter: Option<Charter>) -> Self {
+    /// Starts the chain of a cluster. If that was founded in version 1, its first order must be [`Operation::Upgrade`].
+    pub fn new(consortium: &Consortium) -> Self {
+        let (charter, sites) = (consortium.get_founding_charter(), &consortium.admin_sites);
+        let mut head = (charter.as_ref().map(Charter::compute_digest)).unwrap_or_default();
+        // No order of the cluster then verifies under a file with another threshold or other sites.
+        if let Some(threshold) = consortium.approval_threshold {
+            let founding = ("proofgate/founding/v1", head, threshold, sites);
+            head = Digest::compute(&encoding::encode(&founding));
+        }
+        let create_grant = |(&admin, &site)| (admin, Grant::create_admin(Some(site)));
         Self {
-            head: (charter.as_ref().map(Charter::compute_digest)).unwrap_or_default(),
             charter,
+            head,
+            grants: sites.iter().map(create_grant).collect(),
+            approval_threshold: consortium.approval_threshold,
             ..Self::default()
         }
     }
@@ -132,6 +156,22 @@ impl OperatorChain {
         self.charter.as_ref()?.find_key(operator).or_else(added_key)
     }
 
+    /// Returns the grant of `operator`, who may since have been revoked.
+    pub fn get_grant(&self, operator: Principal) -> Option<Grant> {
+        let grant = self.grants.get(&operator).cloned();
+        (self.get_key(operator)).map(|_| grant.unwrap_or(Grant::create_admin(None)))
+    }
+
+    /// Returns the number of sites whose admins must approve an order.
+    pub fn get_approval_threshold(&self) -> u32 {
+        self.approval_threshold.unwrap_or(1).max(1)
+    }
+
+    /// Returns whether the founders or an order have chosen the approval threshold.
+    pub fn has_approval_threshold(&self) -> bool {
+        self.approval_threshold.is_some()
+    }
+
     /// Lists all operators with their pinned keys.
     pub fn list_operators(&self) -> impl Iterator<Item = (Principal, PublicKey)> {
         let founders = self.charter.iter().flat_map(|charter| &charter.operators);
@@ -147,7 +187,7 @@ impl OperatorChain {
         self.list_operators().map(|(_, key)| key)
     }
 
-    /// Checks that an operator signed `signed`. The caller checks that it is not revoked.
+    /// Checks that an operator signed `signed`. The caller checks its role, and that it is not revoked.
     pub fn verify<T: Statement>(&self, signed: &Signed<T>) -> Result<(), Violation> {
         let key = self.get_key(signed.signer);
         signed.verify(key.ok_or(Violation::UnknownSigner(signed.signer))?)
@@ -174,6 +214,12 @@ impl OperatorChain {
 
     /// Appends `order`, which is verified, names the head and has taken effect.
     pub(crate) fn push(&mut self, order: Arc<Signed<Order>>) {
+        if order.statement.approvals.is_some() {
+            self.unapproved_bytes.clear();
+        } else if self.get_approval_threshold() > 1 {
+            *self.unapproved_bytes.entry(order.signer).or_default() +=
+                encoding::count_bytes(&order) as u64;
+        }
         match &order.statement.operation {
             Operation::Upgrade(upgrade) if self.charter.is_none() => {
                 self.charter = Some(upgrade.charter.statement.clone())
@@ -181,6 +227,16 @@ impl OperatorChain {
             Operation::AddOperator(operator) => {
                 let principal = operator.get_principal();
                 self.added_keys.entry(principal).or_insert(operator.key);
+            }
+            Operation::SetOperator(operator, grant) => {
+                let principal = operator.get_principal();
+                if self.get_key(principal).is_none() {
+                    self.added_keys.insert(principal, operator.key);
+                }
+                self.grants.insert(principal, grant.clone());
+            }
+            &Operation::SetApprovalThreshold(threshold) => {
+                self.approval_threshold = Some(threshold)
             }
             _ => {}
         }

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use super::{Exclusions, Operation, OperatorChain, Order};
+use super::{Authority, Exclusions, Operation, OperatorChain, Order};
 use crate::{
     BankId, CommitteeChain, Consortium, CoordinatorId, Member, ModelState, NodeRegistry, PublicKey,
     Role, RoundSettings, Signed, Statement, Violation,
@@ -55,7 +55,7 @@ impl OrderedState {
     ) -> Result<Self, Violation> {
         let mut ids = BTreeSet::new();
         let mut ordered_state = Self {
-            chain: OperatorChain::new(consortium.get_founding_charter()),
+            chain: OperatorChain::new(consortium),
             banks: BTreeMap::new(),
             issued_keys: BTreeSet::new(),
             exclusions: Exclusions::default(),
@@ -71,16 +71,13 @@ impl OrderedState {
             let is_upgrade = matches!(order.statement.operation, Operation::Upgrade(_));
             if order.statement.previous != ordered_state.chain.get_head()
                 || !ids.insert(order.statement.id)
-                || ordered_state
-                    .exclusions
-                    .revoked_principals
-                    .contains(&signer)
-                || order.statement.operation == Operation::Revoke(signer)
                 || matches!(order.statement.operation, Operation::RecordRefusal { .. })
                 || is_upgrade == ordered_state.chain.get_charter().is_some()
             {
                 return Err(Violation::WrongContext { signer, domain });
             }
+            let authorized = ordered_state.get_authority().check_order(order);
+            authorized.map_err(|cause| Violation::Unauthorized(signer, cause))?;
             if is_upgrade {
                 ordered_state.registry = derive_upgraded_registry(committees, orders);
             }
@@ -89,6 +86,15 @@ impl OrderedState {
             visit(&ordered_state);
         }
         Ok(ordered_state)
+    }
+
+    /// Returns who may order what after these orders.
+    pub fn get_authority(&self) -> Authority<'_> {
+        Authority {
+            chain: &self.chain,
+            exclusions: &self.exclusions,
+            registry: &self.registry,
+        }
     }
 
     fn apply(&mut self, operation: Operation, committees: &CommitteeChain) {
@@ -125,6 +131,10 @@ impl OrderedState {
             Operation::Evict(evicted) => {
                 // By the time of a repeated order, the site may be that of a replacement.
                 if self.chain.list_evicted().all(|earlier| earlier != evicted) {
+                    let site = self.registry.get_site(evicted.into());
+                    let grants = self.chain.grants.iter();
+                    let operators = grants.filter(|(_, it)| it.site.is_some() && it.site == site);
+                    (exclusions.revoked_principals).extend(operators.map(|(&it, _)| it));
                     (exclusions.revoked_principals).extend(self.registry.list_site(evicted));
                 }
                 self.succession = (None, None);
@@ -146,7 +156,10 @@ impl OrderedState {
             | Operation::ReplaceModel(_)
             | Operation::SetCheckpoints(_)
             | Operation::SetSizes(_)
-            | Operation::AddOperator(_) => {}
+            | Operation::AddOperator(_)
+            | Operation::SetOperator(..)
+            | Operation::SetApprovalThreshold(_)
+            | Operation::WithdrawApproval(_) => {}
         }
     }
 

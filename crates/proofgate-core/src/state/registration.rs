@@ -4,9 +4,12 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use ed25519_dalek::VerifyingKey;
 
-use super::{OperationError, cluster_state::ClusterState, upgrade::Upgrade};
+use super::{
+    AuthorityError, Operation, OperationError, cluster_state::ClusterState, upgrade::Upgrade,
+};
 use crate::{
-    CoordinatorId, Member, NodeRegistry, OperatorKey, Principal, PublicKey, Registration, Role,
+    ConsortiumError, CoordinatorId, Grant, Member, NodeRegistry, OperatorKey, OperatorRole,
+    Principal, PublicKey, Registration, Role, consortium::check_approval_threshold,
 };
 
 impl ClusterState {
@@ -52,6 +55,55 @@ impl ClusterState {
         match self.operator_chain.get_key(principal) {
             Some(key) if key != operator.key => Err(OperationError::AlreadyRegistered(principal)),
             _ => check_new_key(principal, operator.key, &mut BTreeSet::new()),
+        }
+    }
+
+    /// Runs the checks of an operation on keys, which depend on the operators' chain alone, without applying it.
+    pub fn check_key_operation(&self, operation: &Operation) -> Result<(), OperationError> {
+        match operation {
+            Operation::SetOperator(operator, grant) => self.check_grant(*operator, grant),
+            &Operation::SetApprovalThreshold(threshold) => {
+                let site_count = self.get_authority().list_admin_sites().len();
+                Ok(check_approval_threshold(threshold, site_count)?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn check_grant(&self, operator: OperatorKey, grant: &Grant) -> Result<(), OperationError> {
+        let (principal, chain) = (operator.get_principal(), &self.operator_chain);
+        self.check_new_operator(operator)?;
+        if self.roster.is_revoked(principal) {
+            return Err(AuthorityError::Revoked(principal).into());
+        }
+        // One key under two ids could approve for two sites. An earlier order may have pinned a key twice.
+        let is_new = chain.get_key(principal).is_none();
+        let mut others = chain.list_operators().filter(|&(other, _)| {
+            other != principal && (is_new || chain.grants.contains_key(&other))
+        });
+        if others.any(|(_, key)| key == operator.key) {
+            let (owner, key) = (principal, operator.key);
+            return Err(OperationError::KeyInUse { owner, key });
+        }
+        let can_order = grant.role >= OperatorRole::Operator;
+        if (grant.tasks.as_ref()).is_some_and(|tasks| can_order || tasks.is_empty()) {
+            return Err(OperationError::InvalidTasks);
+        }
+        // A mistyped site would make one organization count as two.
+        let has_coordinator = |site| {
+            let mut nodes = self.registry.list_nodes();
+            nodes.any(|(node, entry)| {
+                node.role == Role::Coordinator
+                    && entry.site == site
+                    && !self.roster.is_revoked(node)
+            })
+        };
+        match grant.site {
+            None if can_order => Err(OperationError::MissingSite(grant.role)),
+            Some(site) if !has_coordinator(site) => {
+                Err(ConsortiumError::UnknownSite(principal, site).into())
+            }
+            _ => Ok(()),
         }
     }
 

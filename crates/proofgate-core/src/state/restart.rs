@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Operation, OperationError, OperatorChain, Round, StateError};
+use super::{ClusterState, Operation, OperationError, OperatorChain, Order, Round, StateError};
 use crate::{Consortium, CoordinatorId, Digest, Signed, Statement};
 
 /// What an operator signs to restart Raft.
@@ -34,7 +34,7 @@ pub struct Restart {
 }
 
 impl Restart {
-    /// Returns the state if an operator signed it, it holds nothing but what its signed statements
+    /// Returns the state if the admin that ordered its eviction signed it, it holds nothing but what its signed statements
     /// imply, and it keeps everything that `own` has certified.
     pub fn verify(
         &self,
@@ -54,6 +54,8 @@ impl Restart {
             state.committees.has_member(id) && !state.roster.is_revoked(id.into())
         };
         let is_valid = order.epoch == state.get_epoch()
+            && (state.operator_chain.find_last_eviction())
+                .is_some_and(|(_, last)| last.signer == self.order.signer)
             && !own.roster.is_revoked(self.order.signer)
             && !state.roster.is_revoked(self.order.signer)
             && order.voters.len() >= 2
@@ -71,6 +73,15 @@ impl OperatorChain {
     pub fn has_head(&self, head: Digest) -> bool {
         head == self.get_head()
             || (self.get_orders().iter()).any(|order| order.statement.previous == head)
+    }
+
+    /// Returns the latest order to evict, with its coordinator.
+    pub(crate) fn find_last_eviction(&self) -> Option<(CoordinatorId, &Signed<Order>)> {
+        let mut orders = self.get_orders().iter().rev();
+        orders.find_map(|order| match order.statement.operation {
+            Operation::Evict(evicted) => Some((evicted, &**order)),
+            _ => None,
+        })
     }
 
     /// Lists the coordinator of each order to evict. An eviction has one order per attempt that froze a signer.
@@ -119,6 +130,34 @@ impl ClusterState {
         let revoked = self.roster.exclusions.revoked_principals.iter();
         let coordinators = revoked.filter(|principal| principal.role == crate::Role::Coordinator);
         coordinators.map(|principal| CoordinatorId(principal.id))
+    }
+
+    /// Returns the order, due before an eviction, that pins the key of each member whose own order is lost. Its last copy can be at
+    /// the member that it has replaced, which is not asked. After an upgrade from version 1, it also pins the
+    /// site of each replacement, which the order to evict would otherwise change.
+    pub fn find_missing_registration(&self, consortium: &Consortium) -> Option<Operation> {
+        let (committees, registry) = (&self.committees, &self.registry);
+        let latest = committees.get_latest();
+        let previous = (latest.version.checked_sub(1))
+            .and_then(|version| committees.list_committees().nth(version as usize));
+        let members = latest.members.iter().enumerate();
+        let unregistered =
+            members.filter(|(_, member)| registry.get_key(member.id.into()).is_none());
+        let mut nodes = Vec::from_iter(unregistered.map(|(index, member)| {
+            let replaced = previous
+                .and_then(|it| it.members.get(index))
+                .map(|old| old.id);
+            (
+                member.id.into(),
+                registry.derive_registration(member, replaced),
+            )
+        }));
+        if consortium.get_founding_charter().is_none() {
+            nodes.extend(registry.list_nodes().filter(|(node, entry)| {
+                node.role == crate::Role::Coordinator && entry.site.0 != node.id
+            }));
+        }
+        (!nodes.is_empty()).then_some(Operation::Register(nodes))
     }
 
     /// Checks that a majority remains without `evicted`.

@@ -69,7 +69,7 @@ fn apply_order(cluster: &mut Cluster, generator: &mut Generator) {
 fn draw_operation(state: &ClusterState, generator: &mut Generator) -> Operation {
     let principal = generator.draw_principal();
     let (id, ended_round) = (principal.id, state.certificates.len() as u64);
-    match generator.0.random_range(0..28) {
+    match generator.0.random_range(0..31) {
         0..=5 => Operation::Configure(generator.draw_round_settings()),
         6 => Operation::LoadModel {
             state: generator.draw_model_state(),
@@ -111,6 +111,16 @@ fn draw_operation(state: &ClusterState, generator: &mut Generator) -> Operation 
             cause: generator.draw_text(),
         },
         24 => Operation::RestateRevokedKeys(state.roster.exclusions.revoked_keys.clone()),
+        25 => Operation::SetOperator(
+            create_operator_key(id),
+            Grant {
+                role: generator.select_value(&OperatorRole::ALL),
+                site: generator.draw_option(0.8, |it| SiteId(it.draw_principal().id)),
+                tasks: generator.draw_option(0.2, |it| [it.draw_text()].into()),
+            },
+        ),
+        26 => Operation::SetApprovalThreshold(generator.draw_u32()),
+        27 => Operation::WithdrawApproval(compute_hash(&id)),
         _ => {
             let round_limit = generator.draw_option(0.5, Generator::draw_u64);
             generator.vary_value(Operation::Resume { round_limit }, |_| Operation::Pause)

@@ -361,6 +361,7 @@ fn orders_charters_and_refusals_are_frozen() {
         id: create_digest(2),
         previous: create_digest(3),
         unix_time_s: 300,
+        approvals: None,
         operation,
     };
     assert_frozen(

@@ -1,6 +1,7 @@
 //! Scenarios of the state machine, the signed formats and the lease queue.
 
 mod admission;
+mod approvals;
 mod batches;
 mod body_wait;
 mod clock;

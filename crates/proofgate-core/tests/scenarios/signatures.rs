@@ -199,11 +199,11 @@ fn committee_has_a_supported_size_and_unique_members() {
     }
     assert_eq!(
         Consortium {
-            format_version: 3,
+            format_version: 4,
             ..create_consortium(3)
         }
         .validate(),
-        Err(ConsortiumError::UnsupportedVersion(3))
+        Err(ConsortiumError::UnsupportedVersion(4))
     );
     let mut consortium = create_consortium(3);
     consortium.coordinators[2].signing_key = consortium.coordinators[0].signing_key;

@@ -70,7 +70,7 @@ fn coordinator_with_an_empty_disk_refuses_what_nobody_signed() {
         }),
         ("model", &|state| state.model.as_mut().unwrap().1 += 1),
         ("operators' keys", &|state| {
-            state.operator_chain = OperatorChain::new(None)
+            state.operator_chain = OperatorChain::default()
         }),
         ("roster", &|state| _ = get_roster(state).banks.pop_last()),
         ("settings", &|state| {

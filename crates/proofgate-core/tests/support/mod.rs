@@ -176,6 +176,7 @@ pub fn create_order(state: &ClusterState, sequence_number: usize, operation: Ope
         id: compute_hash(&sequence_number),
         previous: state.operator_chain.get_head(),
         unix_time_s: 0,
+        approvals: None,
         operation,
     }
 }

@@ -3,11 +3,20 @@
 
 use std::sync::Arc;
 
-use proofgate_core::{BankId, CommitteeChain, CoordinatorId, PublicKey, Role, state::ClusterState};
+use proofgate_core::{
+    BankId, CommitteeChain, CoordinatorId, DEFAULT_TASK_NAME, OperatorRole, PublicKey, Role,
+    state::ClusterState,
+};
 use proofgate_proto::{
-    bank::{Commit, GetRevocation, SignRefusal, SignRevocation, Submit},
+    bank::{
+        AwaitCertificate, Commit, GetAnnouncement, GetRevocation, GetRound, ListCertificates,
+        ListOrders, ReadProof, SignRefusal, SignRevocation, Submit,
+    },
+    blob::ReadBlob,
     operator::{
-        Freeze, InstallRestart, LimitSeals, ReadTranscript, Resolve, SUSPENSION_CAUSE,
+        AddProposal, FindOrder, Freeze, GetAdministration, GetChainHead, GetRetained,
+        GetRoundDetail, GetStatus, InstallRestart, LimitSeals, ListBankOutcomes, ListProposals,
+        ListRevokedCoordinators, LoadModel, Operate, ReadTranscript, Resolve, SUSPENSION_CAUSE,
         SignAnnouncement, SignReceipts,
     },
 };
@@ -30,23 +39,63 @@ fn is_open(peer: &Peer, path: &str) -> bool {
         | GetRevocation::PATH
         | SignRevocation::PATH => true,
         // An eviction must reach a coordinator whose log lacks the order that has added its operator. The first
-        // two treat an unknown key like a coordinator without a log; the others verify what they carry.
+        // two treat any key but an admin's like a coordinator without a log; the others verify what they carry.
         ReadTranscript::PATH | LimitSeals::PATH => true,
         Freeze::PATH
         | Resolve::PATH
         | SignAnnouncement::PATH
         | SignReceipts::PATH
         | InstallRestart::PATH => true,
+        // They call `check_operator` with the orders of the order record, which outlives the log.
+        AddProposal::PATH | ListProposals::PATH => true,
         // The answer is what `consortium.toml` holds.
         GetCommitteeChanges::PATH => true,
         _ => is_link_probe(peer, path),
     }
 }
 
-/// Returns whether `peer`, an operator, has a pinned key. Until the upgrade from version 1, all do.
-pub(super) fn is_pinned_operator(state: &ClusterState, peer: &Peer) -> bool {
-    let chain = &state.operator_chain;
-    chain.get_charter().is_none() || chain.get_key(peer.principal) == Some(peer.public_key)
+/// Returns the least role with which an operator's key may call `path`. An RPC without a row needs an admin.
+fn get_required_role(path: &str) -> OperatorRole {
+    match path {
+        GetRound::PATH
+        | AwaitCertificate::PATH
+        | ListCertificates::PATH
+        | GetAnnouncement::PATH
+        | ReadBlob::PATH => OperatorRole::Reader,
+        ListOrders::PATH
+        | ReadProof::PATH
+        | GetChainHead::PATH
+        | ListRevokedCoordinators::PATH
+        | GetStatus::PATH
+        | GetRoundDetail::PATH
+        | ListBankOutcomes::PATH
+        | GetAdministration::PATH
+        | GetRetained::PATH => OperatorRole::Auditor,
+        // The state machine checks each order too. An operator may submit what admins have approved.
+        Operate::PATH | LoadModel::PATH | FindOrder::PATH => OperatorRole::Operator,
+        _ => OperatorRole::Admin,
+    }
+}
+
+/// Denies `peer`, an operator, unless its key is pinned with the `required` role, and covers the task. Until the
+/// upgrade from version 1, every key is an admin.
+pub(super) fn check_operator(
+    state: &ClusterState,
+    peer: &Peer,
+    required: OperatorRole,
+) -> Result<(), Status> {
+    let (chain, operator) = (&state.operator_chain, peer.principal);
+    if chain.get_charter().is_none() {
+        return Ok(());
+    }
+    check_pinned_key(peer, chain.get_key(operator))?;
+    match state.get_authority().check_role(operator, required) {
+        Ok(grant) if grant.covers_task(DEFAULT_TASK_NAME) => Ok(()),
+        Ok(grant) => Err(Status::permission_denied(format!(
+            "{operator} is {grant}, and may not read the task {DEFAULT_TASK_NAME:?}"
+        ))),
+        Err(error) => Err(Status::permission_denied(error.to_string())),
+    }
 }
 
 pub(super) struct AccessGuard {
@@ -64,11 +113,7 @@ impl AccessGuard {
     }
 
     async fn check_call(self: Arc<Self>, peer: Peer, path: &'static str) -> Result<(), Status> {
-        if is_open(&peer, path) {
-            return Ok(());
-        }
-        let pinned_key = self.find_key(&peer);
-        if pinned_key == Some(peer.public_key) {
+        if is_open(&peer, path) || self.check_key(&peer, path).is_ok() {
             return Ok(());
         }
         match (peer.principal.role, &self.sources) {
@@ -80,12 +125,21 @@ impl AccessGuard {
                 )));
             }
             // A node shows that it is up, and asks to join, before an order names it.
-            _ if pinned_key.is_none() && [Heartbeat::PATH, Join::PATH].contains(&path) => {
+            _ if self.find_key(&peer).is_none()
+                && [Heartbeat::PATH, Join::PATH].contains(&path) =>
+            {
                 return Ok(());
             }
             _ => {}
         }
-        check_pinned_key(&peer, self.find_key(&peer))
+        self.check_key(&peer, path)
+    }
+
+    fn check_key(&self, peer: &Peer, path: &str) -> Result<(), Status> {
+        match peer.principal.role {
+            Role::Operator => check_operator(&self.applied.read(), peer, get_required_role(path)),
+            _ => check_pinned_key(peer, self.find_key(peer)),
+        }
     }
 
     fn find_key(&self, peer: &Peer) -> Option<PublicKey> {
@@ -103,7 +157,6 @@ impl AccessGuard {
             Role::Bank => Some(state.roster.banks.get(&BankId(principal.id))?.key),
             // Version 1 pins no keys but those of banks.
             _ if state.operator_chain.get_charter().is_none() => Some(peer.public_key),
-            Role::Operator => state.operator_chain.get_key(principal),
             _ => state.registry.get_key(principal).or_else(find_member_key),
         }
     }

@@ -20,11 +20,11 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
-    AcceptanceBatch, Announcement, BlobRef, Participants, Role, Signed,
+    AcceptanceBatch, Announcement, BlobRef, OperatorRole, Participants, Role, Signed,
     eviction::{MemberState, Responder},
     protobuf::Message,
     signer::{OrderRecord, Report, SealProgress, SignedSettlement},
-    state::{ClusterState, Exclusions, Operation, Order, Restart, RestartOrder, Transcript},
+    state::{ClusterState, Exclusions, Restart, RestartOrder, Transcript},
     timeouts::{CALL_TIMEOUT, SEAL_LIMIT_TIMEOUT},
 };
 use proofgate_proto::{
@@ -41,8 +41,9 @@ use tokio::{
 };
 
 use super::{
-    access::{AccessGuard, is_pinned_operator},
+    access::{AccessGuard, check_operator},
     blob_files::get_blob_path,
+    proposals::{ProposalStore, get_unix_time_s},
     signing::{LocalSigner, StoredSigner},
     suspended_reads::SuspendedReads,
 };
@@ -148,8 +149,10 @@ pub(super) async fn run_suspended(
     let applied = Arc::new(AppliedState::new(state, 0));
     let signer = LocalSigner::new(signer, node.clone(), applied.clone());
     let mut tasks = Tasks::default();
+    let proposals = ProposalStore::open(&node, &applied, signer.clone());
     let evictor = Evictor::start(&node, &applied, signer, true, &mut tasks)?;
-    let router = SuspendedReads::open(&node, &applied)?.add_routes(Router::new());
+    let router =
+        SuspendedReads::open(&node, &applied)?.add_routes(proposals.add_routes(Router::new()));
     let router = (evictor.add_routes(router)).suspend_other_routes(SUSPENSION_CAUSE);
     let guard = AccessGuard {
         applied,
@@ -276,13 +279,7 @@ impl Evictor {
     ) -> Result<MemberState, Status> {
         drop(self.transition.lock().await);
         let describe = move |responder: &Responder, node: &Node| {
-            let is_added = |order: &Arc<Signed<Order>>| {
-                matches!(&order.statement.operation, Operation::AddOperator(added)
-                    if (added.get_principal(), added.key) == (peer.principal, peer.public_key))
-            };
-            if is_pinned_operator(responder.state, &peer)
-                || responder.get_orders().iter().any(is_added)
-            {
+            if responder.is_admin(peer.principal, peer.public_key) {
                 return responder
                     .describe_state(with_receipts, |blob| read_participants(node, blob));
             }
@@ -313,7 +310,7 @@ impl Evictor {
         peer: Peer,
         LimitSeals(last_round): LimitSeals,
     ) -> Result<SealProgress, Status> {
-        if !is_pinned_operator(&self.applied.read(), &peer) {
+        if check_operator(&self.applied.read(), &peer, OperatorRole::Admin).is_err() {
             return (self.signer).run_step(|signer, _| Ok(signer.get_seal_progress()));
         }
         failpoint::trigger("seals_limited");
@@ -333,15 +330,21 @@ impl Evictor {
     async fn freeze_signer(
         self: Arc<Self>,
         peer: Peer,
-        Freeze(order, transcript): Freeze,
+        Freeze(order, transcript, approvals): Freeze,
     ) -> Result<Report, Status> {
         if order.signer != peer.principal {
             let message = format!("expected an order of {}", peer.principal);
             return Err(Status::invalid_argument(message));
         }
+        (approvals
+            .iter()
+            .try_for_each(|it| it.check_expiry(get_unix_time_s())))
+        .map_err(|error| Status::invalid_argument(error.to_string()))?;
         let freeze = async move {
             let (_exclusive, eviction) = (self.transition.lock().await, order.statement.clone());
-            let checked = self.run_responder(move |it, _| it.check_freeze(&order, &transcript));
+            let checked = self.run_responder(move |it, _| {
+                it.check_freeze(&order, &transcript, approvals.as_ref())
+            });
             if !(checked.await)
                 .map_err(|violation| Status::invalid_argument(violation.to_string()))?
             {

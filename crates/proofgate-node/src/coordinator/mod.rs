@@ -27,6 +27,7 @@ mod model_parts;
 mod operator_api;
 mod order_file;
 mod proof_copies;
+mod proposals;
 mod refusal_relay;
 mod rejoin;
 mod retained;
@@ -291,6 +292,7 @@ fn add_client_routes(
         replica: replica.clone(),
     });
     let operator_api = Arc::new(OperatorApi {
+        proposals: proposals::ProposalStore::open(node, applied, signer.clone()),
         node: node.clone(),
         replica: replica.clone(),
         applied: applied.clone(),

@@ -53,6 +53,9 @@ pub(super) async fn load_model(
     {
         return log_order(&api, order).await;
     }
+    if let Some(refusal) = api.refuse_unauthorized(&order) {
+        return Ok(refusal);
+    }
     let [model_bytes, state_bytes] = match chunks.read_chunk().await? {
         Some(first_chunk) => [
             receive_blob(first_chunk, &mut chunks, state.model).await?,

@@ -18,7 +18,12 @@ use proofgate_proto::{
 use proofgate_transport::{Peer, Router, Status};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{blobs::BlobStore, signing::LocalSigner, status::StatusReporter};
+use super::{
+    blobs::BlobStore,
+    proposals::{ProposalStore, get_unix_time_s},
+    signing::LocalSigner,
+    status::StatusReporter,
+};
 use crate::{
     leader_connection::LeaderConnection,
     monitor::ClusterSource,
@@ -34,6 +39,7 @@ pub(super) struct OperatorApi {
     pub leader_connection: Arc<LeaderConnection>,
     pub signer: LocalSigner,
     pub blobs: Arc<BlobStore>,
+    pub proposals: Arc<ProposalStore>,
     pub status: Arc<StatusReporter>,
 }
 
@@ -143,6 +149,9 @@ async fn operate(
         .read()
         .find_operation(order.statement.id)
         .is_none();
+    if let Some(refusal) = api.refuse_unauthorized(&order) {
+        return Ok(refusal);
+    }
     if is_new && let Err(error) = (api.check_availability(&order.statement.operation)).await {
         return Ok(OrderOutcome::Refused(error.to_string()));
     }
@@ -174,7 +183,10 @@ async fn operate(
         (OrderOutcome::Applied, &Operation::Abort { round, .. }) => {
             wait_for_abort(&api, round).await
         }
-        (OrderOutcome::Applied, Operation::Revoke(_) | Operation::RotateKey(..)) => {
+        (
+            OrderOutcome::Applied,
+            Operation::Revoke(_) | Operation::RotateKey(..) | Operation::SetOperator(..),
+        ) => {
             // A node that does not confirm it in this time is cut off, and takes no uploads.
             _ = timeout(NODE_LOST_TIMEOUT, wait_for_exclusions(&api)).await;
             Ok(OrderOutcome::Applied)
@@ -217,7 +229,7 @@ pub(super) async fn log_order(
         Ok(()) => _ = api.replica.propose([command]).await?,
         Err(Violation::UnknownSigner(_)) => {
             return Ok(OrderOutcome::Refused(format!(
-                "the key of {operator} is not pinned; an operator whose key is must run `proofgate operator add-operator`"
+                "the key of {operator} is not pinned; an admin must run `proofgate operator add-operator`"
             )));
         }
         Err(violation) => return Ok(OrderOutcome::Refused(violation.to_string())),
@@ -264,7 +276,7 @@ enum AvailabilityError {
 
 impl OperatorApi {
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
-        router
+        (self.proposals.add_routes(router))
             .route(self, get_chain_head)
             .route(self, find_order)
             .route(self, list_orders)
@@ -277,6 +289,33 @@ impl OperatorApi {
             .route(self, get_status)
             .route(self, get_round_detail)
             .route(self, list_bank_outcomes)
+    }
+
+    /// Refuses a new order that its signer may not give, before it costs any work. The state machine checks the same,
+    /// but has no clock and no proposals.
+    pub fn refuse_unauthorized(&self, order: &Signed<Order>) -> Option<OrderOutcome> {
+        let (operator, statement) = (order.signer, &order.statement);
+        let blocking_id = self.proposals.find_blocking_proposal(operator);
+        let state = self.applied.read();
+        if state.find_operation(statement.id).is_some() {
+            return None;
+        }
+        let cause = match (&statement.approvals, blocking_id) {
+            (None, Some(id)) => format!(
+                "the approved proposal {id:.32} revokes a key of the site of {operator}; apply or withdraw it first"
+            ),
+            // `log_order` answers these.
+            _ if statement.previous != state.operator_chain.get_head()
+                || state.operator_chain.get_key(operator).is_none() =>
+            {
+                return None;
+            }
+            (approvals, _) => (state.get_authority().check_order(order))
+                .and((approvals.iter()).try_for_each(|it| it.check_expiry(get_unix_time_s())))
+                .err()?
+                .to_string(),
+        };
+        Some(OrderOutcome::Refused(cause))
     }
 
     /// Refuses an action that would stop the cluster, given the nodes that are up now.

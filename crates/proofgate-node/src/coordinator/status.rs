@@ -96,6 +96,10 @@ impl ClusterSource for StatusReporter {
                     self.node.principal,
                     &state,
                 ))
+                .chain(crate::evidence::find_approval_alarm(
+                    self.node.principal,
+                    &state,
+                ))
                 .chain(remote_alarms)
                 .collect(),
             leader_silence_ms: (!has_leader).then(|| {

@@ -8,8 +8,8 @@ use proofgate_core::{
     retention::REQUIRED_WITNESS_COUNT,
     timeouts::{NODE_LOST_TIMEOUT, PROBE_TIMEOUT},
 };
-use proofgate_proto::get_endpoint;
-use proofgate_transport::{Code, Endpoint, Peer, Status};
+use proofgate_proto::{bank::ReadProof, get_endpoint};
+use proofgate_transport::{Code, Endpoint, Peer, Rpc, Status};
 use tokio::time::{Instant, sleep};
 
 use super::LeaderConnection;
@@ -32,6 +32,12 @@ impl LeaderConnection {
 
     /// Denies a call of `path` by a key that is not enrolled or pinned, according to a view that follows the call.
     pub async fn check_call(self: Arc<Self>, peer: Peer, path: &'static str) -> Result<(), Status> {
+        // This node does not know the operators' roles, and the coordinators have every retained proof.
+        if (peer.principal.role, path) == (Role::Operator, ReadProof::PATH) {
+            return Err(Status::unimplemented(
+                "only coordinators serve proofs to operators",
+            ));
+        }
         if is_link_probe(&peer, path) || self.find_key(&peer) == Some(peer.public_key) {
             return Ok(());
         }

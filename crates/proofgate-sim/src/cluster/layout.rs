@@ -158,7 +158,8 @@ impl ClusterDirectory {
         write_toml(&directory.0.join(SITES_FILE), &SiteLayout { sites })?;
         let floor = (specification.settings).resolve_min_participants(specification.bank_count, 1);
         let operators = vec![OperatorKey { id: 1, key }];
-        let consortium = Consortium::new(Digest(rand::random()), members, operators, floor);
+        let consortium = Consortium::new(Digest(rand::random()), members, operators, floor)
+            .with_approvals(1, Default::default());
         consortium.validate()?;
         write_toml(&directory.get_consortium_path(), &consortium)?;
         for member in &consortium.coordinators {

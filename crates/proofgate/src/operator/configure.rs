@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use clap::Args;
 use proofgate_client::{Error, Operator};
-use proofgate_core::RoundSettings;
+use proofgate_core::{RoundSettings, state::Operation};
 use proofgate_model::RULES_VERSION;
 use proofgate_proto::read_toml;
 use toml::{Table, Value};
@@ -72,6 +72,25 @@ impl ConfigureOptions {
         })
     }
 
+    /// Returns the settings to propose.
+    pub async fn plan(self, operator: &Operator) -> anyhow::Result<RoundSettings> {
+        ensure!(
+            !self.dry_run,
+            "--dry-run cannot be proposed; run it without `propose`"
+        );
+        let changes = self.read_changes()?;
+        let merge = |old: RoundSettings| {
+            let mut new = merge_settings(&old, &self.unset_keys, changes.clone())
+                .map_err(|error| Error::OperationRefused(format!("{error:#}")))?;
+            // Otherwise the next `resume` would need approvals for it.
+            new.training.version.get_or_insert(RULES_VERSION);
+            Ok(new)
+        };
+        let [_, new] = operator.preview_settings(merge).await?;
+        operator.check_settings(&new)?;
+        Ok(new)
+    }
+
     fn read_changes(&self) -> anyhow::Result<Table> {
         let Some(path) = &self.settings else {
             return Ok(Table::new());
@@ -82,6 +101,26 @@ impl ConfigureOptions {
         ensure!(!changes.is_empty(), "{} has no setting", path.display());
         Ok(changes)
     }
+}
+
+/// Returns the operation that selects the latest training rules, unless the settings have a version.
+pub async fn plan_rules_version(operator: &Operator) -> anyhow::Result<Option<Operation>> {
+    if (operator
+        .get_administration()
+        .await?
+        .settings
+        .training
+        .version)
+        .is_some()
+    {
+        return Ok(None);
+    }
+    let options = ConfigureOptions {
+        settings: None,
+        unset_keys: Vec::new(),
+        dry_run: false,
+    };
+    Ok(Some(Operation::Configure(options.plan(operator).await?)))
 }
 
 /// Returns `settings` without `unset_keys`, and with the values in `changes`.

@@ -6,12 +6,13 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use proofgate_client::{Error, Operator, ReplacementProgress};
 use proofgate_core::{
-    Digest, Refusal,
+    Digest, ModelState, Refusal,
     state::{CheckpointPolicy, Operation},
     text::quote_text,
 };
 use proofgate_model::{Model, OptimizerState, TensorRole};
 
+use super::Plan;
 use crate::{
     export::read_exported_model,
     files::{import_model, read_bytes},
@@ -76,6 +77,33 @@ impl LoadModelOptions {
     pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
         load_model(operator, self.model.read_model()?, self.after_current_round).await
     }
+
+    pub(super) async fn plan(self, operator: &Operator) -> anyhow::Result<Plan> {
+        let (model, optimizer_state) = self.model.read_model()?;
+        let operation = if have_rounds_begun(operator).await? {
+            check_idle(operator, self.after_current_round).await?;
+            let state = ModelState::from_model(&model, &optimizer_state)?;
+            Operation::ReplaceModel(operator.create_model_change(state, None, &model).await?)
+        } else {
+            Operation::from_model(&model, &optimizer_state)?
+        };
+        Ok(Plan {
+            operations: vec![operation],
+            model: Some((model, optimizer_state)),
+            ..Plan::default()
+        })
+    }
+}
+
+/// A setup script that runs a second time must not discard the trained model.
+async fn check_idle(operator: &Operator, after_current_round: bool) -> anyhow::Result<()> {
+    let is_idle = operator.get_status().await?.is_paused
+        && operator.get_session().get_round().await?.current.is_none();
+    ensure!(
+        is_idle || after_current_round,
+        "rounds are running, and a model is loaded only before round 1 or between two rounds. To replace the trained model, add --after-current-round"
+    );
+    Ok(())
 }
 
 /// Returns whether round 1 has been announced.
@@ -95,13 +123,7 @@ pub async fn load_model(
         model.get_dimension()
     );
     if have_rounds_begun(operator).await? {
-        // A setup script that runs a second time must not discard the trained model.
-        let is_idle = operator.get_status().await?.is_paused
-            && operator.get_session().get_round().await?.current.is_none();
-        ensure!(
-            is_idle || after_current_round,
-            "rounds are running, and a model is loaded only before round 1 or between two rounds. To replace the trained model, add --after-current-round"
-        );
+        check_idle(operator, after_current_round).await?;
         let progress = operator.replace_model(&model, &optimizer_state).await?;
         print_progress(&description, progress)?;
     } else {
@@ -120,6 +142,23 @@ pub async fn load_model(
 }
 
 impl RollbackOptions {
+    pub(super) async fn plan(self, operator: &Operator) -> anyhow::Result<Plan> {
+        let round = self.round;
+        let files = (self.export.as_deref()).map(|path| read_exported_model(path, round));
+        let fetched = operator
+            .fetch_certified_model(round, files.transpose()?)
+            .await;
+        let (state, model) = fetched.with_context(|| {
+            format!("cannot fetch the model of round {round}; --export reads one from an export")
+        })?;
+        let change = (operator.create_model_change(state, Some(round), &model.0)).await?;
+        Ok(Plan {
+            operations: vec![Operation::ReplaceModel(change)],
+            model: Some(model),
+            ..Plan::default()
+        })
+    }
+
     pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
         let round = self.round;
         let files = (self.export.as_deref()).map(|path| read_exported_model(path, round));
@@ -141,7 +180,7 @@ impl RollbackOptions {
     }
 }
 
-fn print_progress(description: &str, progress: ReplacementProgress) -> anyhow::Result<()> {
+pub fn print_progress(description: &str, progress: ReplacementProgress) -> anyhow::Result<()> {
     print_line(match progress {
         ReplacementProgress::Certified(round) => {
             format!("done: {description}; round {round} certifies it, and the next round trains it")
@@ -153,17 +192,26 @@ fn print_progress(description: &str, progress: ReplacementProgress) -> anyhow::R
 }
 
 impl CheckpointOptions {
+    pub async fn create_operation(&self, operator: &Operator) -> anyhow::Result<Operation> {
+        ensure!(
+            self.count.is_some() || self.interval.is_some(),
+            "expected --keep or --interval"
+        );
+        Ok(self.change_policy(operator).await?)
+    }
+
+    async fn change_policy(&self, operator: &Operator) -> Result<Operation, Error> {
+        let chain = operator.get_ordered_state().await?.chain;
+        let policy = chain.list_checkpoint_policies().next().unwrap_or_default();
+        Ok(Operation::SetCheckpoints(CheckpointPolicy {
+            count: self.count.unwrap_or(policy.count),
+            interval: self.interval.unwrap_or(policy.interval),
+        }))
+    }
+
     pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
         if self.count.is_some() || self.interval.is_some() {
-            let create_operation = || async {
-                let chain = operator.get_ordered_state().await?.chain;
-                let policy = chain.list_checkpoint_policies().next().unwrap_or_default();
-                Ok(Operation::SetCheckpoints(CheckpointPolicy {
-                    count: self.count.unwrap_or(policy.count),
-                    interval: self.interval.unwrap_or(policy.interval),
-                }))
-            };
-            let operation = operator.operate_on_head(create_operation).await?;
+            let operation = (operator.operate_on_head(|| self.change_policy(operator))).await?;
             return print_line(format_args!("done: {operation}"));
         }
         let policy = (operator.get_status().await?.checkpoint_policy).unwrap_or_default();

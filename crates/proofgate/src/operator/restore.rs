@@ -5,11 +5,11 @@ use std::path::PathBuf;
 use anyhow::{Context, ensure};
 use clap::Args;
 use proofgate_client::Operator;
-use proofgate_core::{BankSizes, state::Operation};
+use proofgate_core::{BankSizes, RoundSettings, state::Operation};
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::load_consortium;
 
-use super::{configure::describe_differences, models, read_bank_keys};
+use super::{Plan, configure::describe_differences, models, print_done, read_bank_keys};
 use crate::{client_options::ClientOptions, export::read_restore_point, output::print_line};
 
 #[derive(Args)]
@@ -24,9 +24,56 @@ pub struct RestoreOptions {
     round: Option<u64>,
 }
 
+/// What a restore orders, in this sequence.
+struct Restoration {
+    settings: RoundSettings,
+    operations: Vec<Operation>,
+    model: (Model, OptimizerState),
+    description: String,
+}
+
 impl RestoreOptions {
     /// Every step may be repeated until round 1 opens, so a failed command can be run again.
     pub async fn run(self, operator: &Operator, client: &ClientOptions) -> anyhow::Result<()> {
+        let restoration = self.read_restoration(operator, client).await?;
+        let [old, new] = (operator.change_settings(|_| Ok(restoration.settings.clone()))).await?;
+        (describe_differences(&old, &new)?.iter()).try_for_each(print_line)?;
+        for operation in &restoration.operations {
+            operator.operate(operation.clone()).await?;
+            print_done(operation)?;
+        }
+        models::load_model(operator, restoration.model, false).await?;
+        print_line(format_args!(
+            "done: restore {} of the export; `proofgate operator resume` opens round 1",
+            restoration.description
+        ))
+    }
+
+    pub(super) async fn plan(
+        self,
+        operator: &Operator,
+        client: &ClientOptions,
+    ) -> anyhow::Result<Plan> {
+        let Restoration {
+            settings,
+            mut operations,
+            model,
+            ..
+        } = self.read_restoration(operator, client).await?;
+        operations.insert(0, Operation::Configure(settings));
+        operations.push(Operation::from_model(&model.0, &model.1)?);
+        Ok(Plan {
+            operations,
+            model: Some(model),
+            ..Plan::default()
+        })
+    }
+
+    async fn read_restoration(
+        &self,
+        operator: &Operator,
+        client: &ClientOptions,
+    ) -> anyhow::Result<Restoration> {
         let point = read_restore_point(&self.export, self.round)
             .with_context(|| format!("cannot restore from {}", self.export.display()))?;
         let banks = read_bank_keys(operator, &self.certificates)?;
@@ -46,8 +93,6 @@ impl RestoreOptions {
             OptimizerState::decode(optimizer_state)?,
         );
 
-        let [old, new] = (operator.change_settings(|_| Ok(point.settings.clone()))).await?;
-        (describe_differences(&old, &new)?.iter()).try_for_each(print_line)?;
         let mut operations = Vec::new();
         if let Some(BankSizes {
             mut sizes,
@@ -68,19 +113,11 @@ impl RestoreOptions {
         }
         operations.push(Operation::Enroll(banks));
         operations.extend(point.checkpoint_policy.map(Operation::SetCheckpoints));
-        for operation in operations {
-            operator.operate(operation.clone()).await?;
-            match operation {
-                Operation::Enroll(banks) => {
-                    print_line(format_args!("done: enroll {} banks", banks.len()))
-                }
-                operation => print_line(format_args!("done: {operation}")),
-            }?;
-        }
-        models::load_model(operator, model, false).await?;
-        print_line(format_args!(
-            "done: restore {} of the export; `proofgate operator resume` opens round 1",
-            point.description
-        ))
+        Ok(Restoration {
+            settings: point.settings,
+            operations,
+            model,
+            description: point.description,
+        })
     }
 }

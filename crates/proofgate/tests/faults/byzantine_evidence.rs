@@ -111,6 +111,7 @@ async fn forge_commands(
             id: Digest(rand::random()),
             previous: cluster.operator.get_chain_head().await.unwrap().unwrap(),
             unix_time_s: 0,
+            approvals: None,
             operation,
         };
         for signer in [adversary, Principal::new(Role::Operator, 1)] {

@@ -130,6 +130,7 @@ async fn snapshot_drains_no_node_and_its_other_changes_end_with_the_eviction() {
     adversary.wait_for_alarms().await;
     // No signature covers the record of a refused order.
     state.operations.push(Arc::new(OperationRecord {
+        approvers: Vec::new(),
         error: Some("forged".into()),
         ..OperationRecord::clone(&state.operations[0])
     }));

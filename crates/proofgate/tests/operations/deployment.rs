@@ -24,6 +24,7 @@ const NODES: [&str; 6] = [
     "verifier-1",
 ];
 const BANKS: [&str; 2] = ["bank-1", "bank-2"];
+const ADMINS: [&str; 4] = ["operator-1", "operator-2", "operator-3", "operator-4"];
 
 fn read_sample(name: &str) -> String {
     fs::read_to_string(
@@ -38,7 +39,8 @@ fn read_sample(name: &str) -> String {
 #[track_caller]
 pub fn run_guide_block(shell: &Shell, name: &str) -> String {
     let (_, rest) = GUIDE.split_once(&format!("```sh {name}\n")).expect(name);
-    shell.run_script(rest.split_once("```").unwrap().0)
+    let script = rest.split_once("```").unwrap().0;
+    shell.run_script(&script.replace("operator approve ", "operator approve --yes "))
 }
 
 struct Deployment {
@@ -61,7 +63,7 @@ impl Deployment {
     /// The commands of `proofgate setup`. Returns the addresses of the monitors.
     fn set_up_machines(&mut self) -> Vec<SocketAddr> {
         let authority = self.get_machine("authority").with_variable("FLOOR", 2);
-        let names = || NODES.into_iter().chain(BANKS).chain(["operator-1"]);
+        let names = || NODES.into_iter().chain(BANKS).chain(ADMINS);
         let mut monitor_addresses = Vec::new();
         for name in names() {
             let (mut machine, role) = (self.get_machine(name), parse_principal(name).role);
@@ -107,6 +109,11 @@ impl Deployment {
             );
         }
         authority.expect_exit("proofgate setup issue requests", 2, "--participant-floor");
+        authority.expect_error(
+            "cp -r requests remote; sed -i s/127.0.0.1/192.0.2.1/ remote/coordinator/*.toml
+            proofgate setup issue remote --output unused --participant-floor 2",
+            "needs admins at more than 2 sites",
+        );
         let issued = run_guide_block(&authority, "setup-issue");
         let hash = authority.run_script("sha256sum certificates/consortium.toml");
         assert_contains(&issued, &hash[..64]);
@@ -126,7 +133,7 @@ impl Deployment {
     fn issue_certificates(&self) {
         let authority = self.get_machine("authority");
         run_guide_block(&authority, "create-authority");
-        let names = || NODES.into_iter().chain(BANKS).chain(["operator-1"]);
+        let names = || NODES.into_iter().chain(BANKS).chain(ADMINS);
         for name in names() {
             let role = parse_principal(name).role.as_str();
             run_guide_block(&self.get_machine(name), "request-certificate");
@@ -172,8 +179,13 @@ impl Deployment {
             }
         }
         let operator = self.get_machine("operator-1").with_variable("FLOOR", 2);
+        operator.run_script("cp certificates/operator/* .");
         run_guide_block(&operator, "create-consortium");
-        for name in NODES.into_iter().chain(BANKS) {
+        for name in NODES
+            .into_iter()
+            .chain(BANKS)
+            .chain(ADMINS.into_iter().skip(1))
+        {
             self.get_machine(name)
                 .run_script("cp ../operator-1/consortium.toml .");
         }
@@ -220,14 +232,22 @@ impl Deployment {
                 .contains("no work goes to ingest-1, verifier-1")
         })
         .await;
-        operator.run_script(
-            "mkdir -p sites/2; cp certificates/ingest/* certificates/verifier/* sites/2",
-        );
-        run_guide_block(&operator.with_variable("SITE", 2), "register-nodes");
+        let site_admin = self.get_machine("operator-2").with_variable("SITE", 2);
+        site_admin.run_script("mkdir -p sites/2; cp ../authority/certificates/ingest/* ../authority/certificates/verifier/* sites/2");
+        run_guide_block(&site_admin, "register-nodes");
         assert_contains(
             &operator.run_script("proofgate operator registry"),
             "verifier-1 at site 2",
         );
+    }
+
+    /// Runs the block `proposal` as operator 1, and `approval` as operator 3, which has a copy of `path`.
+    fn approve_block(&self, proposal: &str, approval: &str, path: &str) -> String {
+        let output = run_guide_block(&self.get_machine("operator-1"), proposal);
+        let id = &output.split_once("proposal ").unwrap().1[..32];
+        let admin = self.get_machine("operator-3").with_variable("ID", id);
+        admin.run_script(&format!("cp -r ../operator-1/{path} ."));
+        run_guide_block(&admin.with_variable("ROUND", 1), approval)
     }
 
     async fn wait_for_round(&self, is_ended: bool) {
@@ -292,9 +312,13 @@ async fn the_guide_deploys_a_cluster_and_recovers_it_after_the_loss_of_its_disks
     );
     let monitor_addresses = deployment.set_up_machines();
     deployment.start_nodes(monitor_addresses).await;
-    run_guide_block(&operator, "start-training");
     operator.expect_error(
-        "echo min_participants = 1 > low.toml; proofgate operator configure low.toml",
+        "proofgate operator enroll certificates/bank",
+        "admins of 2 sites",
+    );
+    deployment.approve_block("start-training", "approve-training", "initial.safetensors");
+    operator.expect_error(
+        "echo min_participants = 1 > low.toml; proofgate operator propose configure low.toml",
         "participant_floor in consortium.toml requires at least 2",
     );
     assert_eq!(deployment.run_first_round().await, [4.0 * STEP; DIMENSION]);
@@ -330,7 +354,7 @@ async fn the_guide_deploys_a_cluster_and_recovers_it_after_the_loss_of_its_disks
     let certificate =
         operator.read_json("cat export/certificates.json")["certificates"][0]["statement"].take();
     assert_contains(
-        &run_guide_block(&operator, "restore"),
+        &deployment.approve_block("restore", "approve-restore", "export"),
         certificate["state"]["model"]["hash"].as_str().unwrap(),
     );
     // The velocity is 0.5 * 4 + 4 steps only if the optimizer state was restored.

@@ -227,7 +227,9 @@ async fn a_cluster_of_version_1_completes_its_interrupted_round() {
         [0.0, 0.0, 0.0, 2.0 + 0.5 * 2.0 + 3.0]
     );
     for node in cluster.list_nodes(Role::Coordinator) {
-        assert_eq!(cluster.get_status(node).await.unwrap().alarms, []);
+        let alarms = cluster.get_status(node).await.unwrap().alarms;
+        let kinds = Vec::from_iter(alarms.iter().map(|alarm| alarm.kind.as_str()));
+        assert_eq!(kinds, ["single_key_authority"]);
     }
     shell.run_script(
         "proofgate operator --config operator/operator.toml export --output export
@@ -273,7 +275,9 @@ async fn a_cluster_of_version_2_completes_its_interrupted_round() {
         "b74c148d6d8408d390ec1c98274fc97754d858c11fb36199df7984c75a587b85"
     );
     for node in cluster.list_nodes(Role::Coordinator) {
-        assert_eq!(cluster.get_status(node).await.unwrap().alarms, []);
+        let alarms = cluster.get_status(node).await.unwrap().alarms;
+        let kinds = Vec::from_iter(alarms.iter().map(|alarm| alarm.kind.as_str()));
+        assert_eq!(kinds, ["single_key_authority"]);
     }
 
     let mut settings = operator.get_administration().await.unwrap().settings;

@@ -1,6 +1,7 @@
 //! Operates clusters of real processes through the command line, as the operator guide describes.
 
 mod access;
+mod approvals;
 mod audit;
 mod bad_input;
 mod bank_answers;

@@ -10,7 +10,7 @@ use crate::support::{
     parse_principal,
 };
 
-const ISSUE: &str = "proofgate setup issue requests --participant-floor 3";
+const ISSUE: &str = "proofgate setup issue requests --participant-floor 3 --approval-threshold 1";
 
 /// Returns a shell in a directory that has one subdirectory for each machine, and their requests.
 fn create_requests() -> (tempfile::TempDir, Shell) {
@@ -91,7 +91,7 @@ async fn orders_refuse_the_certificate_of_another_authority() {
         ("bank-1", "rotate-key"),
         ("bank-77", "enroll"),
         ("verifier-9", "register --site 1"),
-        ("operator-9", "add-operator"),
+        ("operator-9", "add-operator --role auditor"),
     ] {
         let role = parse_principal(name).role.as_str();
         shell.run_script(&format!(

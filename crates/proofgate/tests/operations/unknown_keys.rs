@@ -41,6 +41,9 @@ const UNKNOWN_OPERATOR_RPCS: &[&str] = &[
     "SignReceipts",
     "SignAnnouncement",
     "InstallRestart",
+    // Their handlers deny an unknown key.
+    "AddProposal",
+    "ListProposals",
 ];
 const UNREGISTERED_NODE_RPCS: &[&str] = &["GetCommitteeChanges", "Heartbeat", "Join"];
 const MISMATCHED_NODE_RPCS: &[&str] = &["GetCommitteeChanges"];
@@ -88,7 +91,10 @@ async fn every_rpc_denies_unknown_and_revoked_keys_unless_it_is_listed() {
     let [bank, operator, verifier] = ["bank-2", "operator-2", "verifier-1"].map(parse_principal);
     let operator_path = issue_identity(&cluster, operator);
     let certificate = operator_path.join(pki::CERTIFICATE_FILE);
-    cluster.run_operator(&format!("add-operator '{}'", certificate.display()));
+    cluster.run_operator(&format!(
+        "add-operator '{}' --role admin --site 1",
+        certificate.display()
+    ));
     for (principal, path, open_rpcs) in [
         (
             bank,

@@ -30,7 +30,7 @@ impl Upgrade for ClusterState {
             .chain(next_members.iter().flatten());
         Self::Current {
             registry: std::sync::Arc::new(members.collect()),
-            operator_chain: state::OperatorChain::new(None),
+            operator_chain: state::OperatorChain::default(),
             model: self
                 .model
                 .map(|(model, dimension)| (model.upgrade(), dimension)),
@@ -95,6 +95,7 @@ impl Upgrade for OperationRecord {
             unix_time_s: self.unix_time_s,
             description: self.description,
             error: self.error,
+            approvers: Vec::new(),
         }
     }
 }

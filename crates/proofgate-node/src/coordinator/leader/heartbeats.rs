@@ -64,11 +64,16 @@ pub(super) async fn handle_heartbeat(
     let is_due = version > known_version || (version < known_version && has_quorum);
     let sends_keys = is_due && peer.principal.role == Role::Ingest;
     let banks = (state.roster.list_keys()).map(|(bank, key)| (bank.into(), key));
+    let chain = &state.operator_chain;
+    let operators = chain.list_operators().filter(|&(operator, _)| {
+        (chain.get_grant(operator))
+            .is_some_and(|it| it.covers_task(proofgate_core::DEFAULT_TASK_NAME))
+    });
     Ok(HeartbeatResponse {
         view,
         exclusions: is_due.then(|| (version, state.roster.exclusions.clone())),
         client_keys: match sends_keys {
-            true => banks.chain(state.operator_chain.list_operators()).collect(),
+            true => banks.chain(operators).collect(),
             false => Vec::new(),
         },
     })

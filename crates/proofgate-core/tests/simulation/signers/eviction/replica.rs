@@ -79,8 +79,10 @@ impl Replica {
                 )
             }
             &Request::LimitSeals(round) => Response::Progress(node.signer.limit_seals(Some(round))),
-            Request::Freeze(eviction, transcript) => {
-                let checked = self.run_responder(node, |it| it.check_freeze(eviction, transcript));
+            Request::Freeze(eviction, transcript, approvals) => {
+                let checked = self.run_responder(node, |it| {
+                    it.check_freeze(eviction, transcript, approvals.as_ref())
+                });
                 (checked.expect("eviction_completes: the freeze is refused")).then_some(())?;
                 let report = node.freeze(&eviction.statement)?;
                 if !self.is_suspended {

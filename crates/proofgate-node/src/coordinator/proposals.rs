@@ -1,0 +1,128 @@
+//! Serves and stores this coordinator's [`ProposalPool`]. It needs no leader, and runs while suspended too.
+
+use std::{fs, path::PathBuf, sync::Arc, time::SystemTime};
+
+use parking_lot::Mutex;
+use proofgate_core::{
+    Digest, OperatorRole, Principal, encoding,
+    state::{ClusterState, ProposalPool, Transcript},
+};
+use proofgate_proto::operator::{AddProposal, ListProposals, ProposalList};
+use proofgate_transport::{Peer, Router, Status};
+
+use super::{access::check_operator, signing::LocalSigner};
+use crate::{
+    files::write_durably,
+    node::{Node, run_blocking, to_retry},
+    raft::AppliedState,
+};
+
+const FILE_NAME: &str = "proposals";
+const FORMAT_VERSION: u8 = 1;
+
+pub(super) struct ProposalStore {
+    node: Arc<Node>,
+    applied: Arc<AppliedState>,
+    signer: LocalSigner,
+    pool: Mutex<ProposalPool>,
+    /// Held while the file is written.
+    path: Mutex<PathBuf>,
+}
+
+pub(super) fn get_unix_time_s() -> u64 {
+    (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()).as_secs()
+}
+
+impl ProposalStore {
+    /// Reads the file. The other coordinators have the same proposals, so an unreadable one does not stop the start.
+    pub fn open(node: &Arc<Node>, applied: &Arc<AppliedState>, signer: LocalSigner) -> Arc<Self> {
+        let path = node.config.data_directory.join(FILE_NAME);
+        let read_pool = || match path.try_exists()? {
+            true => anyhow::Ok(encoding::decode_versioned(
+                FORMAT_VERSION,
+                &fs::read(&path)?,
+            )?),
+            false => Ok(ProposalPool::default()),
+        };
+        let pool = read_pool().unwrap_or_else(|error| {
+            tracing::warn!(path = %path.display(), %error, "cannot read the open proposals");
+            ProposalPool::default()
+        });
+        Arc::new(Self {
+            node: node.clone(),
+            applied: applied.clone(),
+            signer,
+            pool: Mutex::new(pool),
+            path: Mutex::new(path),
+        })
+    }
+
+    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        router
+            .route(self, Self::add_proposal)
+            .route(self, Self::list_proposals)
+    }
+
+    /// See [`ProposalPool::find_blocking_proposal`].
+    pub fn find_blocking_proposal(&self, operator: Principal) -> Option<Digest> {
+        let (pool, state) = (self.pool.lock(), self.applied.read());
+        pool.find_blocking_proposal(state.get_authority(), operator, get_unix_time_s())
+    }
+
+    /// Returns the state that follows from the orders of the log or, after a lost disk, of the order record.
+    fn restore_orders(&self) -> ClusterState {
+        let record = self.signer.summarize_record();
+        let transcript = {
+            let state = self.applied.read();
+            Transcript {
+                committee_changes: state.committees.get_changes_after(0).to_vec(),
+                orders: record.select_orders(&state.operator_chain).to_vec(),
+                ..Transcript::default()
+            }
+        };
+        ClusterState::restore(&self.node.consortium, &[&transcript])
+    }
+
+    async fn add_proposal(
+        self: Arc<Self>,
+        peer: Peer,
+        AddProposal(proposal): AddProposal,
+    ) -> Result<(), Status> {
+        let add = move || {
+            let state = self.restore_orders();
+            check_operator(&state, &peer, OperatorRole::Operator)?;
+            let path = self.path.lock();
+            let mut pool = self.pool.lock().clone();
+            (pool.add_proposal(
+                state.get_authority(),
+                peer.principal,
+                proposal,
+                get_unix_time_s(),
+            ))
+            .map_err(|error| Status::failed_precondition(error.to_string()))?;
+            let bytes = encoding::encode_versioned(FORMAT_VERSION, &pool);
+            // A full disk must not keep the admins from replacing this coordinator.
+            *self.pool.lock() = pool;
+            write_durably(&path, &[&bytes]).map_err(to_retry)
+        };
+        run_blocking(add).await
+    }
+
+    async fn list_proposals(
+        self: Arc<Self>,
+        peer: Peer,
+        _: ListProposals,
+    ) -> Result<ProposalList, Status> {
+        let list = move || {
+            let state = self.restore_orders();
+            check_operator(&state, &peer, OperatorRole::Auditor)?;
+            let mut pool = self.pool.lock().clone();
+            pool.remove_closed(state.get_authority(), get_unix_time_s());
+            Ok(ProposalList {
+                transcript: state.to_transcript(false),
+                proposals: pool.list_proposals().cloned().collect(),
+            })
+        };
+        run_blocking(list).await
+    }
+}

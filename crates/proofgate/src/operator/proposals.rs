@@ -1,0 +1,371 @@
+//! The commands that propose, show, approve and apply what needs the admins of several sites.
+
+use std::{
+    io::{IsTerminal, stdin},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, bail, ensure};
+use clap::Args;
+use proofgate_client::{Operator, Proposals};
+use proofgate_core::{
+    Digest, ModelState, OperatorRole, encoding,
+    state::{AuthorityError, Operation, SignedProposal},
+    text::escape_text,
+};
+use proofgate_model::{Model, OptimizerState};
+
+use super::{
+    EvictionFlags, OrderCommand, configure::describe_differences, listings::format_unix_time,
+    models,
+};
+use crate::{
+    client_options::ClientOptions,
+    files::{read_bytes, write_file},
+    output::{print_json, print_line},
+};
+
+const FILE_PREFIX: &[u8] = b"PGPROPOSAL";
+const FORMAT_VERSION: u8 = 1;
+/// The hexadecimal digits of an id that name a proposal. With fewer, its author could find a second one with the same.
+const ID_LENGTH: usize = 32;
+
+#[derive(Args)]
+pub struct ProposeOptions {
+    #[command(subcommand)]
+    command: OrderCommand,
+    /// Write the proposal to this file, for `approve FILE`, instead of giving it to the coordinators
+    #[arg(long, value_name = "FILE", global = true)]
+    output: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct ApproveOptions {
+    #[command(flatten)]
+    target: ApplyOptions,
+    /// Sign without asking
+    #[arg(long)]
+    yes: bool,
+    /// Only add the signature to the file, and open no connection
+    #[arg(long)]
+    offline: bool,
+}
+
+#[derive(Args)]
+#[command(mut_arg("model", |arg| {
+    (arg.long("model").value_name("FILE").required(false))
+        .help("The safetensors file that the proposal loads. Its hash is checked before anything is signed")
+}))]
+pub struct ApplyOptions {
+    /// The id that `pending` prints, or a file from `propose --output`
+    #[arg(value_name = "ID|FILE")]
+    proposal: PathBuf,
+    #[command(flatten)]
+    model: Option<models::ModelOptions>,
+    #[command(flatten)]
+    eviction: EvictionFlags,
+}
+
+impl ProposeOptions {
+    pub async fn run(self, operator: &Operator, client: &ClientOptions) -> anyhow::Result<()> {
+        let proposals = operator.list_proposals().await?;
+        let admin = operator.get_session().get_identity().get_principal();
+        (proposals.state.get_authority()).check_role(admin, OperatorRole::Admin)?;
+        let plan = self.command.plan(operator, client).await?;
+        if let Some(first) = plan.operations.first() {
+            proposals.state.check_key_operation(first)?;
+        }
+        let proposal = operator.create_proposal(&proposals, plan.operations)?;
+        print_proposal(&proposal, Some(&proposals))?;
+        let name = match &self.output {
+            Some(path) => write_proposal(path, &proposal).map(|()| path.display().to_string())?,
+            None => (operator.publish_proposal(&proposal).await).map(|()| format_id(&proposal))?,
+        };
+        match proposals.check_proposal(&proposal) {
+            Ok(()) if self.output.is_none() => {
+                apply_proposal(operator, &proposal, plan.model, plan.eviction).await
+            }
+            result => print_next_step(result, &name),
+        }
+    }
+}
+
+impl ApproveOptions {
+    pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
+        let (target, name) = (&self.target, self.target.proposal.display().to_string());
+        if self.offline {
+            let mut proposal = read_proposal(&target.proposal)?;
+            target.read_model(&proposal)?;
+            print_proposal(&proposal, None)?;
+            self.confirm_approval()?;
+            operator.sign_proposal(&mut proposal)?;
+            write_proposal(&target.proposal, &proposal)?;
+            return print_line(format_args!(
+                "approved; with enough approvals, `proofgate operator apply {name}` orders it"
+            ));
+        }
+        let (proposals, mut proposal) = find_proposal(operator, &target.proposal).await?;
+        let model = target.read_model(&proposal)?;
+        print_proposal(&proposal, Some(&proposals))?;
+        let (state, admin) = (
+            &proposals.state,
+            operator.get_session().get_identity().get_principal(),
+        );
+        state
+            .get_authority()
+            .check_role(admin, OperatorRole::Admin)?;
+        match proposals.check_proposal(&proposal) {
+            Ok(()) | Err(AuthorityError::TooFewApprovals { .. }) => {}
+            Err(error) => return Err(error.into()),
+        }
+        // An eviction may drop every order after those that its proposal counts.
+        let approved_count = state.operator_chain.list_approved_orders().count() as u64;
+        ensure!(
+            !matches!(proposal.operations.last(), Some(Operation::Evict(_)))
+                || proposal.approvals.proposal.approved_order_count >= approved_count,
+            "an approved order has taken effect since this eviction was proposed; propose it again"
+        );
+        self.confirm_approval()?;
+        operator.sign_proposal(&mut proposal)?;
+        match parse_id(&target.proposal) {
+            Some(_) => operator.publish_proposal(&proposal).await?,
+            None => write_proposal(&target.proposal, &proposal)?,
+        }
+        let remaining = proposal.list_remaining(&state.operator_chain);
+        match proposals.check_proposal(&proposal) {
+            Ok(()) if model.is_none() && remaining.iter().any(needs_model_file) => {
+                print_line(format_args!(
+                    "approved; whoever has the model runs `proofgate operator apply {name} --model FILE`"
+                ))
+            }
+            Ok(()) => apply_proposal(operator, &proposal, model, target.eviction).await,
+            result => print_next_step(result, &name),
+        }
+    }
+
+    fn confirm_approval(&self) -> anyhow::Result<()> {
+        if self.yes {
+            return Ok(());
+        }
+        ensure!(
+            stdin().is_terminal(),
+            "nothing is signed; to approve this without a terminal, add --yes"
+        );
+        print_line("type \"yes\" to sign this")?;
+        let answer = stdin().lines().next().transpose()?;
+        ensure!(answer.as_deref() == Some("yes"), "nothing is signed");
+        Ok(())
+    }
+}
+
+impl ApplyOptions {
+    pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
+        let (proposals, proposal) = find_proposal(operator, &self.proposal).await?;
+        let remaining = proposal.list_remaining(&proposals.state.operator_chain);
+        if !remaining.is_empty() {
+            proposals.check_proposal(&proposal)?;
+        }
+        let model = self.read_model(&proposal)?;
+        ensure!(
+            model.is_some() || !remaining.iter().any(needs_model_file),
+            "the proposal loads a model; add --model FILE, with the options with which it was proposed"
+        );
+        apply_proposal(operator, &proposal, model, self.eviction).await
+    }
+
+    /// Reads the model of `--model`, and checks that `proposal` names it.
+    fn read_model(
+        &self,
+        proposal: &SignedProposal,
+    ) -> anyhow::Result<Option<(Model, OptimizerState)>> {
+        let Some(options) = &self.model else {
+            return Ok(None);
+        };
+        let expected = (proposal.operations.iter().find_map(Operation::find_model))
+            .context("--model is given, but the proposal loads no model")?;
+        let (model, optimizer_state) = options.read_model()?;
+        let found = ModelState::from_model(&model, &optimizer_state)?;
+        ensure!(
+            found.list_blobs() == expected.list_blobs(),
+            "the files are model {} with optimizer state {}; the proposal names {} with {}. Pass the options with which it was proposed",
+            found.model.hash,
+            found.optimizer_state.hash,
+            expected.model.hash,
+            expected.optimizer_state.hash
+        );
+        Ok(Some((model, optimizer_state)))
+    }
+}
+
+/// Prints the open proposals, oldest first.
+pub async fn print_pending(operator: &Operator, json: bool) -> anyhow::Result<()> {
+    let proposals = operator.list_proposals().await?;
+    let authority = proposals.state.get_authority();
+    let mut open = Vec::from_iter(proposals.by_id.values().filter(|proposal| {
+        let result = proposals.check_proposal(proposal);
+        matches!(result, Ok(()) | Err(AuthorityError::TooFewApprovals { .. }))
+    }));
+    open.sort_by_key(|proposal| proposal.approvals.proposal.expiry_unix_s);
+    if json {
+        return print_json(&Vec::from_iter(open.into_iter().map(|proposal| {
+            serde_json::json!({
+                "id": format_id(proposal),
+                "expiry_unix_s": proposal.approvals.proposal.expiry_unix_s,
+                "operations": proposal.operations,
+                "approvers": authority.list_approvers(&proposal.approvals),
+                "is_approved": proposals.check_proposal(proposal).is_ok(),
+            })
+        })));
+    }
+    if open.is_empty() {
+        return print_line("no proposal is open");
+    }
+    open.into_iter().try_for_each(|proposal| {
+        print_heading(proposal, Some(&proposals))?;
+        (proposal.operations.iter())
+            .try_for_each(|it| print_line(format_args!("  {:.160}", escape_text(&it.to_string()))))
+    })
+}
+
+/// Voids this admin's approval of the proposal that `name` is the id or the file of.
+pub async fn withdraw_approval(operator: &Operator, name: &Path) -> anyhow::Result<()> {
+    let operation =
+        Operation::WithdrawApproval(find_proposal(operator, name).await?.1.compute_id());
+    operator.operate(operation.clone()).await?;
+    print_line(format_args!("done: {operation}"))
+}
+
+async fn apply_proposal(
+    operator: &Operator,
+    proposal: &SignedProposal,
+    mut model: Option<(Model, OptimizerState)>,
+    eviction: EvictionFlags,
+) -> anyhow::Result<()> {
+    match proposal.operations.last() {
+        Some(&Operation::Evict(evicted)) => {
+            return eviction.evict(operator, evicted, Some(proposal)).await;
+        }
+        Some(Operation::ReplaceModel(change)) if model.is_none() => {
+            if let Some(round) = change.source_round {
+                let fetched = operator.fetch_certified_model(round, None).await;
+                let context = "cannot fetch the model; pass that of an export with --model and --optimizer-state";
+                model = Some(fetched.context(context)?.1);
+            }
+        }
+        _ => {}
+    }
+    operator.apply_proposal(proposal, model.as_ref()).await?;
+    match operator.follow_proposed_change(proposal).await? {
+        Some(progress) => models::print_progress(&proposal.operations[0].to_string(), progress),
+        None => (proposal.operations.iter()).try_for_each(super::print_done),
+    }
+}
+
+/// Returns whether `operation` names a model that the cluster cannot have.
+fn needs_model_file(operation: &Operation) -> bool {
+    let is_rollback = matches!(operation, Operation::ReplaceModel(it) if it.source_round.is_some());
+    operation.find_model().is_some() && !is_rollback
+}
+
+fn print_next_step(result: Result<(), AuthorityError>, name: &str) -> anyhow::Result<()> {
+    match result {
+        Ok(()) => print_line(format_args!(
+            "approved; `proofgate operator apply {name}` orders it"
+        )),
+        Err(AuthorityError::TooFewApprovals { required, found }) => print_line(format_args!(
+            "pending: {found} of {required} sites have approved; an admin of another site runs `proofgate operator approve {name}`"
+        )),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// Prints everything that a signature on `proposal` covers. Without `proposals`, no other signature is checked.
+fn print_proposal(proposal: &SignedProposal, proposals: Option<&Proposals>) -> anyhow::Result<()> {
+    print_heading(proposal, proposals)?;
+    let statement = &proposal.approvals.proposal;
+    print_line(format_args!(
+        "  for cluster {}, after its first {} approved orders",
+        statement.cluster_id, statement.approved_order_count
+    ))?;
+    for (operation, step) in proposal.operations.iter().zip(1..) {
+        let summary = escape_text(&operation.to_string()).to_string();
+        print_line(format_args!("step {step}: {summary:.160}"))?;
+        if let (Operation::Configure(new), Some(Proposals { state, .. })) = (operation, proposals) {
+            (describe_differences(&state.settings, new)?.iter())
+                .try_for_each(|it| print_line(format_args!("  changes {}", escape_text(it))))?;
+        }
+        (serde_json::to_string_pretty(operation)?.lines())
+            .try_for_each(|line| print_line(format_args!("  {}", escape_text(line))))?;
+    }
+    Ok(())
+}
+
+fn print_heading(proposal: &SignedProposal, proposals: Option<&Proposals>) -> anyhow::Result<()> {
+    let expiry = format_unix_time(proposal.approvals.proposal.expiry_unix_s);
+    let mut heading = format!("proposal {}, valid until {expiry}", format_id(proposal));
+    if let Some(Proposals { state, .. }) = proposals {
+        let describe = |admin| match state.operator_chain.get_grant(admin).and_then(|it| it.site) {
+            Some(site) => format!("{admin} of site {site}"),
+            None => format!("{admin}"),
+        };
+        let approvers = state.get_authority().list_approvers(&proposal.approvals);
+        let approvers = Vec::from_iter(approvers.into_iter().map(describe));
+        heading += &format!(", approved by [{}]", approvers.join(", "));
+    }
+    print_line(heading)
+}
+
+fn format_id(proposal: &SignedProposal) -> String {
+    format!("{:.ID_LENGTH$}", proposal.compute_id())
+}
+
+/// Returns `name` if it has the form of an id. Any other is a file.
+fn parse_id(name: &Path) -> Option<&str> {
+    let is_id = |id: &&str| id.len() >= ID_LENGTH && id.bytes().all(|it| it.is_ascii_hexdigit());
+    name.to_str().filter(is_id)
+}
+
+/// Returns the open proposals, and the one that `name` is the id or the file of, with every known signature.
+async fn find_proposal(
+    operator: &Operator,
+    name: &Path,
+) -> anyhow::Result<(Proposals, SignedProposal)> {
+    let mut proposals = operator.list_proposals().await?;
+    let proposal = match parse_id(name) {
+        None => proposals.merge_proposal(read_proposal(name)?),
+        Some(prefix) => {
+            let is_match = |id: &Digest| id.to_string().starts_with(&prefix.to_lowercase());
+            let found = proposals.by_id.iter().find(|(id, _)| is_match(id));
+            let Some((_, proposal)) = found else {
+                bail!(
+                    "no open proposal has the id {prefix}: it is applied, expired, superseded or withdrawn, or was written to a file. `proofgate operator pending` lists the open ones, and `log` those that were applied"
+                );
+            };
+            proposal
+        }
+    };
+    let proposal = proposal.clone();
+    Ok((proposals, proposal))
+}
+
+fn read_proposal(path: &Path) -> anyhow::Result<SignedProposal> {
+    let decode = |bytes: &[u8]| {
+        let payload = bytes.strip_prefix(FILE_PREFIX);
+        let payload =
+            payload.context("expected a file from `proofgate operator propose --output`")?;
+        let proposal: SignedProposal = encoding::decode_versioned(FORMAT_VERSION, payload)?;
+        ensure!(
+            proposal.is_consistent(),
+            "its operations are not those that its signatures cover"
+        );
+        Ok(proposal)
+    };
+    let bytes = read_bytes(path)
+        .with_context(|| format!("expected an id of {ID_LENGTH} hexadecimal digits, or a file"))?;
+    decode(&bytes).with_context(|| path.display().to_string())
+}
+
+fn write_proposal(path: &Path, proposal: &SignedProposal) -> anyhow::Result<()> {
+    let payload = encoding::encode_versioned(FORMAT_VERSION, proposal);
+    write_file(path, [FILE_PREFIX, &payload].concat())
+}
