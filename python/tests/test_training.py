@@ -124,7 +124,7 @@ def test_a_compact_step_keeps_ties_and_statistics(create_cluster, join_round, ca
     training_round.submit(network)
     model = training_round.await_end().model
     error = np.abs(model["0.weight"] - network[0].weight.data.numpy()).max()
-    assert 0.0002 < error < 0.0006
+    assert error < 0.0002
     np.testing.assert_array_equal(model["0.weight"], model["2.weight"])
     np.testing.assert_allclose(model["1.running_var"], 1.5, atol=0.01)
     assert "downloaded instead" not in caplog.text

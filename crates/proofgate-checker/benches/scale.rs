@@ -57,6 +57,7 @@ fn create_history(bank_count: u32, dimension: usize, round_count: u64) -> Vec<Ev
         scale: 0.001,
         server_step: ServerStep::FedAvg { learning_rate: 1.0 },
         step_bits: None,
+        has_step_budget: false,
         min_participants: 1,
     };
     let mut kinds = vec![EventKind::Run(Box::new(run))];

@@ -141,9 +141,12 @@ pub struct RoundParameters {
     pub scale: f64,
     /// How the aggregate changes the model.
     pub server_step: ServerStep,
-    /// The bits per coordinate of the compact step; absent for the exact step.
+    /// The bits per coordinate of the block code, up to version 3 of the rules.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub step_bits: Option<u8>,
+    /// Whether the sum may be rounded to the bins of the compact step.
+    #[serde(default)]
+    pub has_step_budget: bool,
     /// With fewer accepted updates, the round is aborted.
     pub min_participants: usize,
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize, Serializer};
 use sha2::{Digest, Sha256};
 
 use crate::update::MAX_DIMENSION;
-use crate::{UpdateDescriptor, UpdateError};
+use crate::{RoundParameters, UpdateDescriptor, UpdateError};
 
 /// The weights before the first round.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,7 +51,7 @@ pub struct Model {
     weights: Vec<f32>,
     /// The vectors `m` and `v`, as far as the last optimizer used them.
     moments: Vec<Vec<f32>>,
-    /// The vector `r`, if the last step was compact.
+    /// The vector `r`, if the last step was in the block code.
     remainders: Vec<f32>,
 }
 
@@ -87,8 +87,34 @@ impl Model {
         &self.weights
     }
 
+    /// Lists the models that may follow from the `sum` of `participant_count` updates, starting with
+    /// that of the exact sum. Which bins fit a round's budget depends on an entropy code, so any are allowed.
+    pub fn list_successors(
+        &self,
+        parameters: &RoundParameters,
+        sum: &[i64],
+        (total_weight, participant_count): (usize, usize),
+    ) -> impl Iterator<Item = Self> {
+        let may_round =
+            parameters.has_step_budget && participant_count > 256 && self.weights.len() > 65_536;
+        let coarsenesses = [0, 16, 4, 1].into_iter();
+        coarsenesses
+            .take(if may_round { 4 } else { 1 })
+            .map(move |coarseness| {
+                let (mut model, sum) = (self.clone(), round_to_bins(sum, coarseness, total_weight));
+                model.apply_aggregate(
+                    &sum,
+                    total_weight,
+                    parameters.scale,
+                    &parameters.server_step,
+                    parameters.step_bits,
+                );
+                model
+            })
+    }
+
     /// Takes the server step for the integer `sum` of updates whose weights add up to `total_weight`.
-    /// It is compact if `step_bits` is set.
+    /// It is in the block code if `step_bits` is set.
     pub fn apply_aggregate(
         &mut self,
         sum: &[i64],
@@ -173,6 +199,24 @@ impl Model {
         let hasher = Sha256::new().chain_update((header.len() as u64).to_le_bytes());
         hex::encode(hasher.chain_update(header).chain_update(data).finalize())
     }
+}
+
+/// Returns the center of the bin of each value of `sum`.
+fn round_to_bins(sum: &[i64], coarseness: i64, total_weight: usize) -> Vec<i64> {
+    if coarseness == 0 {
+        return sum.to_vec();
+    }
+    let largest = sum.iter().map(|value| value.abs()).max().unwrap_or(0);
+    let (mut edges, mut edge, variance) = (vec![0], 0, total_weight.div_ceil(6) as i64);
+    while edge <= largest {
+        edge += (edge.min((coarseness * edge.min(variance)).isqrt()).max(1) - 1) | 1;
+        edges.push(edge);
+    }
+    let round_value = |value: &i64| {
+        let end = edges.partition_point(|&edge| edge <= value.abs());
+        value.signum() * ((edges[end - 1] + edges[end]) / 2)
+    };
+    sum.iter().map(round_value).collect()
 }
 
 /// Replaces `steps` with multiples of their scale, and returns the remainders.

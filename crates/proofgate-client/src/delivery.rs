@@ -66,12 +66,6 @@ pub(crate) struct ModelHolder {
     result_stream: Mutex<Option<(BlobRef, OpeningStream)>>,
 }
 
-/// What a bank holds of a round's base, if that suffices to derive the next model.
-enum Base {
-    Exact(Arc<Model>, Arc<OptimizerState>),
-    Compact(Arc<Model>),
-}
-
 struct JoinedRound {
     announcement: Arc<Endorsed<Announcement>>,
     sources: Vec<Endpoint>,
@@ -135,10 +129,11 @@ impl ModelHolder {
             self.delivery == ModelDelivery::Derive && certificate.get_compact_step().is_some()
         })?;
         let (_, base) = self.model.lock().0.clone()?;
-        (self
-            .session
-            .apply_missed_steps(base, round, state.model, sources))
-        .await
+        let read_state = |blob| std::future::ready(self.find_optimizer_state(blob));
+        let steps = (self.session).apply_missed_steps(base, read_state, round, state, sources);
+        let (model, next_state) = steps.await?;
+        *self.optimizer_state.lock() = OPTIMIZER_STATES.intern(state.optimizer_state, next_state);
+        Some(model)
     }
 
     /// Connects to the node that will serve the result, so that no handshake follows the deadline.
@@ -194,17 +189,19 @@ impl ModelHolder {
     }
 
     /// Returns the inputs of the server step of `announcement`, if the bank derives models and holds them.
-    fn find_base(&self, announcement: &Announcement) -> Option<Base> {
+    fn find_base(&self, announcement: &Announcement) -> Option<(Arc<Model>, Arc<OptimizerState>)> {
         let model = self.model.lock().find(announcement.base.model);
-        let model = model.filter(|_| self.delivery == ModelDelivery::Derive)?;
-        if announcement.plan.step_bits.is_some() {
-            return Some(Base::Compact(model));
-        }
+        let model = model.filter(|_| self.is_derived(announcement))?;
         let state = self.find_optimizer_state(announcement.base.optimizer_state)?;
-        Some(Base::Exact(model, state))
+        Some((model, state))
     }
 
-    /// Prepares to receive the result of a round, and downloads the optimizer state for an exact step in the background.
+    /// Returns whether the bank derives the model after the round of `announcement`, if it holds the base.
+    fn is_derived(&self, announcement: &Announcement) -> bool {
+        self.delivery == ModelDelivery::Derive && !announcement.plan.has_block_step()
+    }
+
+    /// Prepares to receive the result of a round, and downloads the optimizer state in the background.
     pub fn begin_round(
         self: &Arc<Self>,
         announcement: &Arc<Endorsed<Announcement>>,
@@ -225,19 +222,18 @@ impl ModelHolder {
         let previous = self.joined.lock().replace(Arc::new(joined));
         let is_repeated = previous.is_some_and(|previous| previous.announcement == *announcement);
         if is_repeated
-            || self.delivery == ModelDelivery::Download
-            || announcement.statement.plan.step_bits.is_some()
+            || !self.is_derived(&announcement.statement)
             || self.find_optimizer_state(blob).is_some()
         {
             return;
         }
         let (holder, sources) = (self.clone(), sources.to_vec());
         tokio::spawn(async move {
-            let download = async {
-                let bytes = holder.session.download(&sources, blob).await?;
-                Ok::<_, Error>(run_computation(move || OptimizerState::decode(bytes)).await?)
-            };
-            match download.await {
+            match holder
+                .session
+                .download_optimizer_state(&sources, blob)
+                .await
+            {
                 Ok(state) => *holder.optimizer_state.lock() = OPTIMIZER_STATES.intern(blob, state),
                 Err(error) => {
                     tracing::warn!(%error, "cannot fetch the optimizer state; the next model will be downloaded")
@@ -247,12 +243,7 @@ impl ModelHolder {
     }
 
     fn find_optimizer_state(&self, blob: BlobRef) -> Option<Arc<OptimizerState>> {
-        let empty = OptimizerState::default();
-        if BlobRef::compute(empty.as_bytes()) == blob {
-            Some(Arc::new(empty))
-        } else {
-            self.optimizer_state.lock().find(blob)
-        }
+        (find_empty_state(blob).map(Arc::new)).or_else(|| self.optimizer_state.lock().find(blob))
     }
 
     /// Repeats the server step of a round, if the bank holds its base and the aggregate or the
@@ -285,18 +276,19 @@ impl ModelHolder {
         {
             return Ok(None);
         }
-        let Some(base) = self.find_base(&announcement.statement) else {
+        let Some((model, state)) = self.find_base(&announcement.statement) else {
             return Ok(None);
         };
         let opening = select_stream(stream.take(), input);
         let bytes = Box::pin(self.session.continue_download(sources, input, opening)).await?;
         let derive = move || {
-            let (model, state) = match base {
-                Base::Compact(model) => {
-                    return Ok((apply_compact_steps(&model, [bytes], expected.model)?, None));
-                }
-                Base::Exact(model, state) => (model, state),
-            };
+            if publication.compact_step.is_some() {
+                return apply_compact_steps(
+                    (&model, &state),
+                    [CompactStep::from_bytes(bytes)],
+                    expected,
+                );
+            }
             let announcement = &announcement.statement;
             let parameters = announcement.to_context()?.parameters;
             let aggregate = Aggregate::decode(&parameters, &bytes)?;
@@ -309,7 +301,6 @@ impl ModelHolder {
                 &publication,
                 expected,
             )
-            .map(|(model, state)| (model, Some(state)))
         };
         let (model, state) = match run_computation(derive).await {
             Ok(derived) => derived,
@@ -322,11 +313,14 @@ impl ModelHolder {
                 return Ok(None);
             }
         };
-        *self.optimizer_state.lock() = state.map_or(CachedValue(None), |state| {
-            OPTIMIZER_STATES.intern(expected.optimizer_state, state)
-        });
+        *self.optimizer_state.lock() = OPTIMIZER_STATES.intern(expected.optimizer_state, state);
         Ok(Some(model))
     }
+}
+
+/// Returns the empty optimizer state if `blob` names it.
+pub(crate) fn find_empty_state(blob: BlobRef) -> Option<OptimizerState> {
+    Some(OptimizerState::default()).filter(|empty| BlobRef::compute(empty.as_bytes()) == blob)
 }
 
 fn select_stream(stream: Option<(BlobRef, OpeningStream)>, blob: BlobRef) -> Option<OpeningStream> {
@@ -358,16 +352,18 @@ fn format_hash(hash: &Option<Digest>) -> String {
     hash.map_or("none".into(), |hash| hash.to_string())
 }
 
-/// Applies the encoded `steps` to `model` in order, and checks that they result in `expected`.
+/// Applies `steps` to a model and its optimizer state in order, and checks that they result in `expected`.
 pub(crate) fn apply_compact_steps(
-    model: &Model,
-    steps: impl IntoIterator<Item = Bytes>,
-    expected: BlobRef,
-) -> Result<Model, DerivationError> {
-    let model = (steps.into_iter().map(CompactStep::from_bytes))
-        .try_fold(model.clone(), |model, step| step.apply_to(&model))?;
-    check_derived("model", Some(Digest(model.get_hash())), Some(expected))?;
-    Ok(model)
+    (model, state): (&Model, &OptimizerState),
+    steps: impl IntoIterator<Item = CompactStep>,
+    expected: ModelState,
+) -> Result<(Model, OptimizerState), DerivationError> {
+    let (model, state) = (steps.into_iter())
+        .try_fold((model.clone(), state.clone()), |(model, state), step| {
+            step.apply_to(&model, &state)
+        })?;
+    check_model_state(&model, &state, expected)?;
+    Ok((model, state))
 }
 
 /// Takes the server step of `announcement`, and checks that it results in `expected` and in the
@@ -389,22 +385,26 @@ pub(crate) fn derive_state(
             .derive_sum_weights(aggregate.get_total_weight(), publication.participant_count),
     )?
     .equalize_tensors(rules_version, model, state, aggregate.get_values())?;
-    check_derived(
-        "model",
-        Some(Digest(next.model.get_hash())),
-        Some(expected.model),
-    )?;
-    let state_hash = Digest(next.optimizer_state.get_hash());
-    check_derived(
-        "optimizer state",
-        Some(state_hash),
-        Some(expected.optimizer_state),
-    )?;
+    check_model_state(&next.model, &next.optimizer_state, expected)?;
     let step_hash = next
         .compact_step
         .map(|step| BlobRef::compute(step.as_bytes()).hash);
     check_derived("compact step", step_hash, publication.compact_step)?;
     Ok((next.model, next.optimizer_state))
+}
+
+fn check_model_state(
+    model: &Model,
+    state: &OptimizerState,
+    expected: ModelState,
+) -> Result<(), DerivationError> {
+    let [model_hash, state_hash] = [model.get_hash(), state.get_hash()].map(Digest);
+    check_derived("model", Some(model_hash), Some(expected.model))?;
+    check_derived(
+        "optimizer state",
+        Some(state_hash),
+        Some(expected.optimizer_state),
+    )
 }
 
 fn check_derived(

@@ -77,6 +77,7 @@ impl Announcement {
             total,
             max_per_bank: (total.saturating_sub(participant_count) / min_group_size)
                 .saturating_add(1),
+            participant_count,
         }
     }
 }

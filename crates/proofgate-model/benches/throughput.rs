@@ -1,5 +1,6 @@
-//! Times each operation at 2,000,000 coordinates: `cargo bench -p proofgate-model`.
-//! Only the compact step uses several threads.
+//! Times each operation at 2,000,000 coordinates, and the compact step at 20,000,000 too:
+//! `cargo bench -p proofgate-model`.
+//! Only the steps use several threads.
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -88,17 +89,31 @@ fn main() -> Result<(), ModelError> {
         report_duration(&format!("take_server_step, {optimizer:?}"), || {
             take_server_step(&model, &state, &plan, &sum, 3000)
         })?;
+    }
+    for dimension in [DIMENSION, 10 * DIMENSION] {
+        let mut rng = rand::rng();
+        // No finer bins fit the budget, so the encoder tries all.
+        let mut draw_sum = |_| rng.random_range(-2_000..2_000) >> rng.random_range(0..8);
+        let sum = Vec::from_iter((0..dimension).map(&mut draw_sum));
         let plan = TrainingPlan {
-            step_bits: Some(4),
-            ..plan
+            report: None,
+            ..TrainingSettings::default().resolve(dimension)?
         };
+        let (model, state) = (
+            Model::from_flat(&vec![0.0; dimension])?,
+            OptimizerState::default(),
+        );
         let next = take_server_step(&model, &state, &plan, &sum, 3000)?;
-        report_duration(&format!("compact step, {optimizer:?}"), || {
-            take_server_step(&model, &next.optimizer_state, &plan, &sum, 3000)
+        let (step, state) = (
+            next.compact_step.expect("it is the default"),
+            next.optimizer_state,
+        );
+        report_duration(&format!("compact step, {dimension}"), || {
+            take_server_step(&model, &state, &plan, &sum, 3000)
         })?;
-        if let (Some(step), OptimizerKind::FedAvg) = (next.compact_step, optimizer) {
-            report_duration("apply a compact step", || step.apply_to(&model))?;
-        }
+        report_duration(&format!("apply it, {dimension}"), || {
+            step.apply_to(&model, &state)
+        })?;
     }
     Ok(())
 }

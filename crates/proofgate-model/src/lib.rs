@@ -6,10 +6,10 @@
 //! `docs/model-files.md` specifies the file, and `docs/models.md` the arithmetic.
 
 mod annotations;
+mod block_step;
 mod canonical;
 mod compact_step;
 mod constant_inputs;
-mod equal_tensors;
 mod error;
 mod float_environment;
 mod foreign_format;
@@ -58,7 +58,8 @@ pub use safetensors::Dtype;
 pub use segments::{EncodedUpdate, encode_integer_update, encode_update};
 pub use server_step::{StepResult, SumWeights, take_server_step};
 pub use settings::{
-    MAX_INLINE_MODEL_BYTES, OptimizerKind, PlanInputs, RULES_VERSION, TrainingSettings,
+    DEFAULT_STEP_BITS, MAX_INLINE_MODEL_BYTES, OptimizerKind, PlanInputs, RULES_VERSION,
+    TrainingSettings,
 };
 pub use step_bits::StepBits;
 pub use tensor::{TensorView, read_safetensors};

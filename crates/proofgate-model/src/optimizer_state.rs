@@ -2,20 +2,20 @@
 
 use bytes::Bytes;
 
-use crate::compact_step::WeightCopy;
+use crate::block_step::WeightCopy;
 use crate::hashed_bytes::HashedBytes;
 use crate::tensor::read_f32_values;
-use crate::{ModelError, Optimizer, TrainingPlan};
+use crate::{ModelError, Optimizer};
 
 /// The next bytes are the format version and the number of the optimizer's vectors.
 const MAGIC: &[u8; 6] = b"PGOPTS";
 const HEADER_LENGTH: usize = MAGIC.len() + 2;
 
-/// The version of a state in which the remainders of a compact step follow the optimizer's vectors.
+/// The version of a state in which the remainders of the block code follow the optimizer's vectors.
 const VERSION_WITH_REMAINDERS: u8 = 2;
 
-/// No vector for FedAvg, the velocity for FedAvgM, or both moments for FedAdam; after a compact
-/// step, also its remainders. The default is empty. Cloning copies no vector.
+/// No vector for FedAvg, the velocity for FedAvgM, or both moments for FedAdam; after a step
+/// in the block code, also its remainders. The default is empty. Cloning copies no vector.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OptimizerState(HashedBytes);
 
@@ -42,7 +42,7 @@ impl OptimizerState {
         self.0.get_hash()
     }
 
-    /// Returns true for the initial state, and for the state after an exact FedAvg step.
+    /// Returns true for the initial state, and for the state after a FedAvg step outside the block code.
     pub fn is_empty(&self) -> bool {
         self.get_vector_count() == 0
     }
@@ -81,14 +81,14 @@ impl OptimizerState {
         self.get_values().chunks_exact(dimension)
     }
 
-    /// Returns what the previous step has left unapplied; nothing after an exact step.
+    /// Returns what the previous step has left unapplied; only the block code leaves anything.
     pub(crate) fn get_remainders(&self) -> &[[u8; 4]] {
         let values = self.get_values();
         let dimension = values.len() / usize::from(self.get_vector_count().max(1));
         &values[usize::from(self.get_moment_count()) * dimension..]
     }
 
-    /// Returns this state of a compact step, with `copies` applied to its remainders.
+    /// Returns this state of the block code, with `copies` applied to its remainders.
     pub(crate) fn copy_remainders(&self, copies: &[WeightCopy]) -> Self {
         let mut encoding = self.as_bytes().to_vec();
         let start = encoding.len() - size_of_val(self.get_remainders());
@@ -96,24 +96,26 @@ impl OptimizerState {
         Self(HashedBytes::new(encoding))
     }
 
-    /// Returns the result of `modify`, and the state after a step of `plan`, whose vectors `modify`
-    /// has written: both moments and the remainders, each empty if `plan` does not use it.
+    /// Returns the result of `modify`, and the state after a step of `optimizer`, whose vectors `modify`
+    /// has written: both moments and the remainders, each empty if it is not used.
     /// The moments start from this state, or at zero if the kind of optimizer differs.
     pub(crate) fn modify_vectors<T>(
         &self,
-        plan: &TrainingPlan,
+        optimizer: Optimizer,
+        dimension: usize,
+        has_remainders: bool,
         modify: impl FnOnce([&mut [[u8; 4]]; 2], &mut [[u8; 4]]) -> T,
     ) -> Result<(T, Self), ModelError> {
-        let (moment_count, dimension) = match plan.optimizer {
-            Optimizer::FedAvg { .. } => (0, plan.dimension),
-            Optimizer::FedAvgM { .. } => (1, plan.dimension),
-            Optimizer::FedAdam { .. } => (2, plan.dimension),
+        let moment_count = match optimizer {
+            Optimizer::FedAvg { .. } => 0,
+            Optimizer::FedAvgM { .. } => 1,
+            Optimizer::FedAdam { .. } => 2,
         };
         let is_same_kind = self.get_moment_count() == moment_count;
         if is_same_kind || self.has_remainders() {
             self.check_dimension(dimension)?;
         }
-        let mut encoding = encode_zeros(moment_count, plan.step_bits.is_some(), dimension);
+        let mut encoding = encode_zeros(moment_count, has_remainders, dimension);
         let values = encoding[HEADER_LENGTH..].as_chunks_mut().0;
         let (moments, remainders) = values.split_at_mut(usize::from(moment_count) * dimension);
         if is_same_kind {

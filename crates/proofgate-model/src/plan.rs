@@ -32,7 +32,7 @@ pub struct TrainingPlan {
     /// The norms and the metrics.
     #[serde(default)]
     pub report: Option<ReportPlan>,
-    /// The bits per coordinate of the compact step; `None` for the exact step.
+    /// The size budget of the compact step, in bits per coordinate; `None` for the exact step.
     #[serde(default)]
     pub step_bits: Option<u8>,
     /// The least fraction of a running variance that remains after the round. From version 2 of the
@@ -111,6 +111,11 @@ impl TrainingPlan {
         }
     }
 
+    /// Returns whether the step is in the block code, which is what `step_bits` selects before version 4 of the rules.
+    pub fn has_block_step(&self) -> bool {
+        self.step_bits.is_some() && self.version.is_none()
+    }
+
     /// Returns the metrics that banks may report.
     pub fn list_metrics(&self) -> &[Metric] {
         self.report.as_ref().map_or(&[], |report| &report.metrics)
@@ -136,27 +141,7 @@ impl TrainingPlan {
         if let Some(ratio) = self.min_variance_ratio {
             check_range("min_variance_ratio", ratio, 0.0..=1.0, "0 to 1")?;
         }
-        match self.optimizer {
-            Optimizer::FedAvg { learning_rate } => check_positive("learning_rate", learning_rate),
-            Optimizer::FedAvgM {
-                learning_rate,
-                momentum,
-            } => {
-                check_positive("learning_rate", learning_rate)?;
-                check_decay("momentum", momentum)
-            }
-            Optimizer::FedAdam {
-                learning_rate,
-                beta1,
-                beta2,
-                epsilon,
-            } => {
-                check_positive("learning_rate", learning_rate)?;
-                check_decay("beta1", beta1)?;
-                check_decay("beta2", beta2)?;
-                check_positive("epsilon", epsilon)
-            }
-        }
+        self.optimizer.validate()
     }
 
     pub(crate) fn get_weights(&self) -> SegmentPlan {
@@ -221,6 +206,32 @@ impl TrainingPlan {
             self.statistics,
             self.report.as_ref().map(ReportPlan::to_segment),
         ]
+    }
+}
+
+impl Optimizer {
+    pub(crate) fn validate(self) -> Result<(), SettingsError> {
+        match self {
+            Self::FedAvg { learning_rate } => check_positive("learning_rate", learning_rate),
+            Self::FedAvgM {
+                learning_rate,
+                momentum,
+            } => {
+                check_positive("learning_rate", learning_rate)?;
+                check_decay("momentum", momentum)
+            }
+            Self::FedAdam {
+                learning_rate,
+                beta1,
+                beta2,
+                epsilon,
+            } => {
+                check_positive("learning_rate", learning_rate)?;
+                check_decay("beta1", beta1)?;
+                check_decay("beta2", beta2)?;
+                check_positive("epsilon", epsilon)
+            }
+        }
     }
 }
 

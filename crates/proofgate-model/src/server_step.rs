@@ -1,9 +1,10 @@
 //! Derives the next model from the integer sum of a round, as `docs/models.md` specifies.
 
+use crate::block_step::take_block_step;
 use crate::levels::{CODE_COUNT, Levels};
 use crate::statistics::CodeLayout;
-use crate::step_source::{BLOCK_LENGTH, StepSource, update_value};
-use crate::{CompactStep, Model, ModelError, Moments, OptimizerState, TrainingPlan};
+use crate::step_source::{StepRule, get_range};
+use crate::{CompactStep, Model, ModelError, OptimizerState, TrainingPlan};
 
 /// What follows from the sum of a round.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -12,7 +13,7 @@ pub struct StepResult {
     pub model: Model,
     /// The next optimizer state.
     pub optimizer_state: OptimizerState,
-    /// The change from the previous model to `model`, if the plan has `step_bits`.
+    /// What banks download in place of the sum, if the plan has `step_bits`.
     pub compact_step: Option<CompactStep>,
 }
 
@@ -23,6 +24,8 @@ pub struct SumWeights {
     pub total: u32,
     /// An upper bound on each weight.
     pub max_per_bank: u32,
+    /// The number of banks.
+    pub participant_count: u32,
 }
 
 impl From<u32> for SumWeights {
@@ -31,6 +34,7 @@ impl From<u32> for SumWeights {
         Self {
             total: bank_count,
             max_per_bank: 1,
+            participant_count: bank_count,
         }
     }
 }
@@ -68,35 +72,31 @@ pub fn take_server_step(
         }
     }
 
-    let (next, optimizer_state) = state.modify_vectors(plan, |moments, next_remainders| {
-        let source = StepSource {
-            optimizer: plan.optimizer,
-            unit: plan.scale / f64::from(total_weight),
-            sums,
-            moments,
-            remainders: state.get_remainders(),
-        };
-        let Some(bits) = plan.step_bits else {
-            return Ok((add_exact_steps(model, &statistics, source), None));
-        };
-        let step = CompactStep::encode(bits, &statistics, source, next_remainders);
-        step.apply_to(model).map(|model| (model, Some(step)))
-    })?;
-    let (model, compact_step) = next?;
+    let rule = StepRule {
+        optimizer: plan.optimizer,
+        scale: plan.scale,
+        total_weight,
+    };
+    let (base, change) = ((model, state), (rule, &statistics[..]));
+    let (compact_step, (model, optimizer_state)) = match plan.step_bits {
+        None => {
+            let read_range = |index| Ok(((), &sums[get_range(index, sums.len())]));
+            (
+                None,
+                rule.apply_sums(model, state, &statistics, read_range)?.0,
+            )
+        }
+        Some(bits) => {
+            let (step, next) = match plan.has_block_step() {
+                true => take_block_step(base, change, sums, bits)?,
+                false => CompactStep::encode_and_apply(base, change, sums, bank_weights, bits)?,
+            };
+            (Some(step), next)
+        }
+    };
     Ok(StepResult {
         model,
         optimizer_state,
         compact_step,
-    })
-}
-
-fn add_exact_steps(model: &Model, statistics: &[Moments], mut source: StepSource) -> Model {
-    model.modify_values(|weights, stored_statistics| {
-        for weights in weights.chunks_mut(BLOCK_LENGTH) {
-            for (weight, step) in weights.iter_mut().zip(source.compute_block()) {
-                update_value(weight, |previous| previous + step);
-            }
-        }
-        stored_statistics.copy_from_slice(statistics);
     })
 }

@@ -36,8 +36,8 @@ const DEFAULT_MIN_L2_BOUND: f64 = 1e-4;
 const DEFAULT_MAX_L2_BOUND: f64 = 1e4;
 const DEFAULT_L2_MULTIPLE: f64 = 1.5;
 
-/// Only in version 2. A compact step can withhold the whole value of a small but decisive weight.
-const DEFAULT_STEP_BITS: u8 = 4;
+/// The default size budget of the compact step. Versions 1 and 3 of the rules default to the exact step.
+pub const DEFAULT_STEP_BITS: u8 = 4;
 
 /// The floor of the adaptive bound on each code of the statistics.
 const MIN_CODE_BOUND: f64 = 1.0 / 16.0;
@@ -81,8 +81,8 @@ pub struct TrainingSettings {
     pub beta2: Option<f64>,
     /// FedAdam only. Default: 0.001.
     pub epsilon: Option<f64>,
-    /// Bits per coordinate of the compact step, 2 to 8, or the exact step. Default: exact, but in
-    /// version 2, 4 bits unless the model comes with its certificate.
+    /// The size budget of the compact step, 2 to 8 bits per coordinate, or the exact step. Default: 4
+    /// bits, unless the model comes with its certificate.
     pub step_bits: Option<StepBits>,
     /// A fixed bound on the L2 norm of the codes of the running statistics. By default, the bounds
     /// follow the median of the banks' largest codes.
@@ -281,7 +281,8 @@ impl TrainingSettings {
     }
 
     fn resolve_step_bits(&self, model_length: u64) -> Option<u8> {
-        let is_compact = self.get_version() == 2 && model_length > MAX_INLINE_MODEL_BYTES as u64;
+        let is_compact =
+            matches!(self.get_version(), 2 | 4..) && model_length > MAX_INLINE_MODEL_BYTES as u64;
         (self.step_bits).map_or(is_compact.then_some(DEFAULT_STEP_BITS), StepBits::to_bits)
     }
 

@@ -4,51 +4,139 @@
 //! operations are allowed here: `+`, `-`, `*`, `/`, `sqrt` and conversions. Rust does not fuse them.
 
 use std::mem::take;
+use std::ops::Range;
 
-use crate::Optimizer;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use crate::layout::{Entry, UpdateRule};
 use crate::tensor::saturate_to_f32;
+use crate::{
+    Model, ModelError, Moments, Optimizer, OptimizerState, with_default_float_environment,
+};
 
-/// The number of coordinates that share one scale in a compact step.
+/// The number of steps that are computed at once. In the block code, they share one unit.
 pub(crate) const BLOCK_LENGTH: usize = 64;
 
-/// The inputs of the steps of consecutive weights. Each vector is empty or as long as `sums`.
-pub(crate) struct StepSource<'a> {
+/// The number of coordinates that one thread encodes, decodes or applies at a time.
+pub(crate) const RANGE_LENGTH: usize = 65_536;
+
+/// Returns the coordinates of range `index` of a flat vector of length `dimension`.
+pub(crate) fn get_range(index: usize, dimension: usize) -> Range<usize> {
+    index * RANGE_LENGTH..dimension.min((index + 1) * RANGE_LENGTH)
+}
+
+/// Lists the trained tensors of `model`, each with its coordinates in the flat vector.
+pub(crate) fn list_trained_tensors(model: &Model) -> impl Iterator<Item = (&Entry, Range<usize>)> {
+    let entries = model.layout.entries.iter();
+    (entries.filter(|entry| entry.update_rule == UpdateRule::Trained)).scan(0, |end, entry| {
+        let start = *end;
+        *end += entry.range.len() / size_of::<f32>();
+        Some((entry, start..*end))
+    })
+}
+
+/// What turns a round's sums into steps.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct StepRule {
     pub optimizer: Optimizer,
+    /// Model units per integer step.
+    pub scale: f64,
+    /// The sum of the participants' weights.
+    pub total_weight: u32,
+}
+
+impl StepRule {
+    pub fn create_source<'a>(
+        self,
+        moments: [&'a mut [[u8; 4]]; 2],
+        remainders: &'a [[u8; 4]],
+    ) -> StepSource<'a> {
+        StepSource {
+            optimizer: self.optimizer,
+            unit: self.scale / f64::from(self.total_weight),
+            moments,
+            remainders,
+        }
+    }
+
+    /// Returns `model` and `state` after the step, with `statistics`. `read_range` returns a by-product and the
+    /// sums of the [range](get_range) with an index. Ranges are applied in parallel, and their by-products are returned too.
+    pub fn apply_sums<T: Send, S: AsRef<[i32]>>(
+        self,
+        model: &Model,
+        state: &OptimizerState,
+        statistics: &[Moments],
+        read_range: impl Fn(usize) -> Result<(T, S), ModelError> + Sync,
+    ) -> Result<((Model, OptimizerState), Vec<T>), ModelError> {
+        let apply_range =
+            |(index, (weights, mut source)): (usize, (&mut [[u8; 4]], StepSource))| {
+                let (by_product, sums) = read_range(index)?;
+                let blocks =
+                    (weights.chunks_mut(BLOCK_LENGTH)).zip(sums.as_ref().chunks(BLOCK_LENGTH));
+                with_default_float_environment(|| {
+                    for (weights, sums) in blocks {
+                        for (weight, step) in weights.iter_mut().zip(source.compute_block(sums)) {
+                            update_value(weight, |previous| previous + step);
+                        }
+                    }
+                });
+                Ok(by_product)
+            };
+        let (dimension, mut result) = (model.get_dimension(), Ok(Vec::new()));
+        let next = state.modify_vectors(self.optimizer, dimension, false, |moments, _| {
+            let mut source = self.create_source(moments, state.get_remainders());
+            model.modify_values(|weights, stored_statistics| {
+                let tasks = (weights.chunks_mut(RANGE_LENGTH))
+                    .map(|weights| (weights, source.split_off(RANGE_LENGTH)));
+                // A small model never starts a thread pool.
+                result = match tasks.len() {
+                    1 => tasks.enumerate().map(apply_range).collect(),
+                    _ => (Vec::from_iter(tasks).into_par_iter().enumerate())
+                        .map(apply_range)
+                        .collect(),
+                };
+                stored_statistics.copy_from_slice(statistics);
+            })
+        })?;
+        result.map(|by_products| (next, by_products))
+    }
+}
+
+/// The state from which the steps of consecutive weights follow. Each vector is empty, or has one value per weight.
+pub(crate) struct StepSource<'a> {
+    optimizer: Optimizer,
     /// Converts a sum to the mean update.
-    pub unit: f64,
-    pub sums: &'a [i32],
+    unit: f64,
     /// The optimizer's vectors, which are updated as the steps are computed.
-    pub moments: [&'a mut [[u8; 4]]; 2],
-    /// What the previous compact step has left unapplied.
-    pub remainders: &'a [[u8; 4]],
+    moments: [&'a mut [[u8; 4]]; 2],
+    /// What a previous step in the block code has left unapplied.
+    remainders: &'a [[u8; 4]],
 }
 
 impl StepSource<'_> {
     /// Removes and returns the first `length` coordinates, or all if there are fewer.
-    pub fn split_off(&mut self, length: usize) -> Self {
-        fn split_front<'a, T>(values: &mut &'a [T], length: usize) -> &'a [T] {
-            values.split_off(..length).unwrap_or_else(|| take(values))
-        }
+    fn split_off(&mut self, length: usize) -> Self {
         Self {
             optimizer: self.optimizer,
             unit: self.unit,
-            sums: split_front(&mut self.sums, length),
             moments: (self.moments.each_mut()).map(|values| {
                 values
                     .split_off_mut(..length)
                     .unwrap_or_else(|| take(values))
             }),
-            remainders: split_front(&mut self.remainders, length),
+            remainders: (self.remainders.split_off(..length))
+                .unwrap_or_else(|| take(&mut self.remainders)),
         }
     }
 
-    /// Removes the first block and returns its steps, padded with zeros.
+    /// Removes the first block and returns its steps for `sums`, padded with zeros.
     #[inline]
-    pub fn compute_block(&mut self) -> [f64; BLOCK_LENGTH] {
+    pub fn compute_block(&mut self, sums: &[i32]) -> [f64; BLOCK_LENGTH] {
         let block = self.split_off(BLOCK_LENGTH);
         let [first_moments, second_moments] = block.moments;
         let mut steps = [0.0; BLOCK_LENGTH];
-        let means = block.sums.iter().map(|&sum| f64::from(sum) * block.unit);
+        let means = sums.iter().map(|&sum| f64::from(sum) * block.unit);
         let coordinates = steps.iter_mut().zip(means);
         match block.optimizer {
             Optimizer::FedAvg { learning_rate } => {
@@ -89,7 +177,7 @@ impl StepSource<'_> {
 
 /// Replaces a little-endian `f32` with `compute(previous)`, and returns the value as stored.
 #[inline]
-pub(crate) fn update_value(stored: &mut [u8; 4], compute: impl FnOnce(f64) -> f64) -> f64 {
+fn update_value(stored: &mut [u8; 4], compute: impl FnOnce(f64) -> f64) -> f64 {
     let value = saturate_to_f32(compute(f32::from_le_bytes(*stored).into()));
     *stored = value.to_le_bytes();
     value.into()

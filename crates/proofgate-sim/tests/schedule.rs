@@ -41,7 +41,7 @@ fn workload_files_load_and_fix_their_training_plan() {
             ),
             (
                 Optimizer::FedAvg { learning_rate: 1.0 },
-                round.step_bits,
+                round.step_bits.or((round.dimension > 16_384).then_some(4)),
                 round.coordinate_bound,
                 round.l2_bound.pow(2)
             ),

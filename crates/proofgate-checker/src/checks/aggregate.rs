@@ -178,21 +178,22 @@ fn check_exactly_once(
             ));
         }
     }
-    if let (Some(current), Some(certificate)) = (model.as_mut(), round.get_certificate()) {
+    if let Some(certificate) = round.get_certificate()
+        && let Some(base) = model.take()
+    {
         let get_weight = |attempt: &&Attempt| weights[&attempt.submission.bank] as usize;
-        current.apply_aggregate(
-            sum,
-            accepted.iter().map(get_weight).sum(),
-            parameters.scale,
-            &parameters.server_step,
-            parameters.step_bits,
-        );
-        let (published, expected) = (&certificate.model_hash, current.compute_hash());
-        if *published != expected {
+        let total_weight = accepted.iter().map(get_weight).sum();
+        let (published, mut hashes) = (&certificate.model_hash, Vec::new());
+        *model =
+            (base.list_successors(parameters, sum, (total_weight, accepted.len()))).find(|next| {
+                hashes.push(next.compute_hash());
+                hashes.contains(published)
+            });
+        if model.is_none() {
             mismatches.push(format!(
-                "the model hash is {published}, expected {expected} from {count} updates"
+                "the model hash is {published}, expected {} from {count} updates",
+                hashes.join(" or ")
             ));
-            *model = None;
         }
     }
     if round.is_accepted_set_known()

@@ -35,8 +35,10 @@ pub(super) fn infer_acceptances(
     let is_certified = |selected: &Vec<&Attempt>| {
         let receipted = round.iter_attempts().filter(|it| it.has_receipt());
         let accepted: Vec<_> = receipted.chain(selected.iter().copied()).collect();
-        let hash = compute_model_hash(run, parameters, model.clone(), &accepted);
-        hash.as_ref() == round.get_certificate().map(|it| &it.model_hash)
+        round.get_certificate().is_some_and(|certificate| {
+            list_model_hashes(run, parameters, model, &accepted)
+                .is_some_and(|it| it.contains(&certificate.model_hash))
+        })
     };
     let selected = (0..outcome_count)
         .into_par_iter()
@@ -53,13 +55,13 @@ pub(super) fn infer_acceptances(
     round.is_search_complete = true;
 }
 
-/// Returns `None` if `accepted` is empty or an update is not recorded.
-fn compute_model_hash(
+/// Lists the hashes of the models that may follow from `accepted`. Returns `None` if it is empty or an update is not recorded.
+fn list_model_hashes(
     run: &Run,
     parameters: &RoundParameters,
-    mut model: Model,
+    model: &Model,
     accepted: &[&Attempt],
-) -> Option<String> {
+) -> Option<Vec<String>> {
     let weights = assign_weights(run, parameters, accepted);
     let (mut sum, mut total_weight) = (Vec::new(), 0);
     for attempt in accepted {
@@ -72,13 +74,7 @@ fn compute_model_hash(
         total_weight += weight as usize;
     }
     (total_weight > 0).then(|| {
-        model.apply_aggregate(
-            &sum,
-            total_weight,
-            parameters.scale,
-            &parameters.server_step,
-            parameters.step_bits,
-        );
-        model.compute_hash()
+        let successors = model.list_successors(parameters, &sum, (total_weight, accepted.len()));
+        successors.map(|next| next.compute_hash()).collect()
     })
 }

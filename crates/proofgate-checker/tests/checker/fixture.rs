@@ -210,6 +210,7 @@ impl Fixture {
             scale: SCALE,
             server_step: SERVER_STEP,
             step_bits: None,
+            has_step_budget: false,
             min_participants: 3,
         };
         let announcement = Announcement {

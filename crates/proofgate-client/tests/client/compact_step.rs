@@ -23,9 +23,10 @@ async fn start_cluster() -> (Cluster, Bank) {
 
 /// Returns the certificate of the open round, whose model `bank` has not obtained yet.
 async fn run_round(cluster: &Cluster, bank: &Bank) -> Certificate {
-    let round = bank.await_next_round().await.unwrap();
+    let round = bank.await_round(0).await.unwrap();
     assert_eq!(*round.model, cluster.lock_service().model);
-    let update = Vec::from_iter((0..DIMENSION).map(|index| (index % 23) as i16 - 11));
+    let offset = round.get_number() as usize;
+    let update = Vec::from_iter((0..DIMENSION).map(|index| ((index + offset) % 11) as i16 - 5));
     bank.submit(&round, update).await.unwrap();
     cluster.advance_round();
     let service = cluster.lock_service();
@@ -41,18 +42,52 @@ async fn join_round(cluster: &Cluster, bank: &Bank) -> BTreeSet<BlobRef> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_bank_reads_only_the_step_and_no_optimizer_state() {
+async fn a_bank_that_follows_the_rounds_reads_only_their_steps() {
     let (cluster, founder) = start_cluster().await;
-    run_round(&cluster, &founder).await;
-    let joiner = cluster.open_bank(1);
-    let mut expected = BlobRef::compute(cluster.lock_service().model.as_bytes());
     for _ in 0..3 {
-        assert_eq!(join_round(&cluster, &joiner).await, [expected].into());
-        let certificate = run_round(&cluster, &founder).await;
-        expected = certificate.get_compact_step().unwrap();
-        let state = certificate.state.optimizer_state;
-        assert!(!cluster.take_blob_reads().contains(&state));
+        let step = run_round(&cluster, &founder).await.get_compact_step();
+        assert_eq!(join_round(&cluster, &founder).await, [step.unwrap()].into());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn update_model_reads_the_optimizer_state_only_if_the_state_directory_lacks_it() {
+    let (cluster, founder) = start_cluster().await;
+    let mut previous = run_round(&cluster, &founder).await;
+    let session = cluster.open_bank(1).get_session().clone();
+    let mut model = session.get_model(None).await.unwrap();
+    let path = cluster
+        .open_bank(1)
+        .get_receipt_path(1)
+        .ancestors()
+        .nth(2)
+        .unwrap()
+        .join("optimizer-state.bin");
+    let mut first_state = None;
+    for (is_state_stale, is_state_read) in [(false, true), (false, false), (true, true)] {
+        if is_state_stale {
+            std::fs::write(&path, first_state.as_ref().unwrap()).unwrap();
+        }
+        let certificate = run_round(&cluster, &founder).await;
+        cluster.take_blob_reads();
+        model = session.update_model(model, None).await.unwrap();
+        assert_eq!(model, cluster.lock_service().model);
+        let mut expected = BTreeSet::from_iter(certificate.get_compact_step());
+        expected.extend(is_state_read.then_some(previous.state.optimizer_state));
+        assert_eq!(BTreeSet::from_iter(cluster.take_blob_reads()), expected);
+        first_state.get_or_insert(std::fs::read(&path).unwrap());
+        previous = certificate;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bank_reads_the_model_after_a_step_in_the_block_code() {
+    let (cluster, founder) = start_cluster().await;
+    cluster.lock_service().training.version = Some(3);
+    run_round(&cluster, &founder).await;
+    let state = run_round(&cluster, &founder).await.state;
+    let reads = join_round(&cluster, &founder).await;
+    assert!(reads.contains(&state.model) && !reads.contains(&state.optimizer_state));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -41,6 +41,7 @@ pub fn apply_sums(mut generator: Generator) -> usize {
         let weights = SumWeights {
             total: count,
             max_per_bank: generator.select_value(&[1, count]),
+            participant_count: count,
         };
         let step = take_server_step(&model, &optimizer_state, &plan, &sum, weights).unwrap();
         model = Model::decode(step.model.as_bytes().clone()).unwrap();

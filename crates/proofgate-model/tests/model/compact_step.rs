@@ -1,311 +1,337 @@
-//! The compact step: its encoding, its remainders, and switching between it and the exact step.
+//! The compact step: its bins, its size, its encoding, and what a bank derives from it.
 
 use proofgate_model::{
-    CompactStep, Dtype, Model, Moments, OptimizerState, PlanInputs, STEP_BITS, StepResult,
-    TrainingPlan, UpdateProfile, take_server_step,
+    CompactStep, Dtype, Model, OptimizerState, PlanInputs, StepResult, SumWeights, TrainingPlan,
+    UpdateProfile, take_server_step,
 };
 use rand::RngExt;
+use sha2::{Digest, Sha256};
 
 use crate::support::{
     assert_error_contains, create_rng, create_tensor, create_vector, parse_settings, resolve_toml,
 };
 
-/// Two parallel tasks, of which the second ends in a partial block.
-const DIMENSION: usize = 33_001;
+/// Two ranges, of which the second ends in a partial row.
+const DIMENSION: usize = 100_001;
+const BANK_COUNT: u32 = 3_000;
 
-/// One step of the sum is exactly 1. Unless `settings` differ, the step is that of FedAvg, and exact.
-fn create_plan(settings: &str, dimension: usize) -> TrainingPlan {
-    let mut table: toml::Table =
-        toml::from_str("scale = 1.0\noptimizer = 'fedavg'\nstep_bits = 'exact'").unwrap();
-    table.extend(settings.parse::<toml::Table>().unwrap());
-    resolve_toml(&table.to_string(), dimension)
+fn create_model(shapes: &[(&'static str, &[usize])]) -> Model {
+    let tensors = shapes.iter().map(|(name, shape)| {
+        create_tensor(name, Dtype::F32, shape, &vec![0.0; shape.iter().product()])
+    });
+    Model::from_tensors(&Vec::from_iter(tensors), &[]).unwrap()
 }
 
-fn start_from_zeros(dimension: usize) -> StepResult {
-    StepResult {
-        model: Model::from_flat(&vec![0.0; dimension]).unwrap(),
-        optimizer_state: OptimizerState::default(),
-        compact_step: None,
+/// Returns a plan without a report, whose step of FedAvg equals the sum of updates with weights of `total_weight`.
+fn create_plan(settings: &str, dimension: usize, total_weight: u32) -> TrainingPlan {
+    TrainingPlan {
+        scale: total_weight.into(),
+        coordinate_bound: 32_767,
+        report: None,
+        ..resolve_toml(&format!("optimizer = 'fedavg'\n{settings}"), dimension)
     }
 }
 
-/// Passes the optimizer state through its encoding, and checks that the step alone gives the model.
-fn take_step(previous: &StepResult, plan: &TrainingPlan, sum: &[i32]) -> StepResult {
-    let state = OptimizerState::decode(previous.optimizer_state.as_bytes().clone()).unwrap();
-    let next = take_server_step(&previous.model, &state, plan, sum, 1).unwrap();
-    assert_eq!(next.compact_step.is_some(), plan.step_bits.is_some());
-    if let Some(step) = &next.compact_step {
-        let received = CompactStep::from_bytes(step.as_bytes().clone());
-        assert_eq!(received.apply_to(&previous.model).unwrap(), next.model);
-    }
-    Model::decode(next.model.as_bytes().clone()).unwrap();
+/// Checks that a bank derives the same result from the step alone.
+fn take_step(
+    (model, state): (&Model, &OptimizerState),
+    plan: &TrainingPlan,
+    sum: &[i32],
+    weights: impl Into<SumWeights>,
+) -> StepResult {
+    let next = take_server_step(model, state, plan, sum, weights).unwrap();
+    let step = CompactStep::from_bytes(next.compact_step.as_ref().unwrap().as_bytes().clone());
+    assert!(
+        step.apply_to(model, state).unwrap() == (next.model.clone(), next.optimizer_state.clone())
+    );
     next
 }
 
-fn generate_sum(seed: u64) -> Vec<i32> {
-    let mut rng = create_rng(seed);
-    Vec::from_iter((0..DIMENSION).map(|_| rng.random_range(-1_000..=1_000)))
+/// Returns the step for `sum`, and the values that it adds to a `model` of zeros.
+fn publish_sum(
+    settings: &str,
+    model: &Model,
+    sum: &[i32],
+    bank_count: u32,
+) -> (CompactStep, Vec<i32>) {
+    let plan = create_plan(settings, sum.len(), bank_count);
+    let next = take_step((model, &OptimizerState::default()), &plan, sum, bank_count);
+    let values = next.model.to_flat().into_iter().map(|value| value as i32);
+    (next.compact_step.unwrap(), values.collect())
+}
+
+/// Returns values from `-limit` to `limit` that are the same in every release of `rand`.
+fn generate_sum(length: usize, limit: i32) -> Vec<i32> {
+    let mut state = 1_u64;
+    Vec::from_iter((0..length).map(|_| {
+        state = state
+            .wrapping_mul(6_364_136_223_846_793_005)
+            .wrapping_add(1);
+        ((state >> 32) % (2 * limit as u64 + 1)) as i32 - limit
+    }))
 }
 
 #[test]
-fn the_encodings_are_frozen() {
-    // The scale is 2, and the ties 1.5 and -2.5 round to the even multiples 2 and -2.
-    let plan = create_plan("step_bits = 4", 4);
-    let next = take_step(&start_from_zeros(4), &plan, &[14, 3, -5, 0]);
-    assert_eq!(next.model.to_flat(), [14.0, 4.0, -4.0, 0.0]);
-    assert_eq!(
-        hex::encode(next.compact_step.unwrap().as_bytes()),
-        format!("504753544550010400409e75{}", "77".repeat(30))
-    );
-    assert_eq!(
-        hex::encode(next.optimizer_state.as_bytes()),
-        "50474f505453020000000000000080bf000080bf00000000"
-    );
-}
-
-#[test]
-fn remainders_stay_small_and_the_exact_step_applies_them() {
-    for bits in STEP_BITS {
-        let compact_plan = create_plan(&format!("step_bits = {bits}"), DIMENSION);
-        let (mut result, mut totals) = (start_from_zeros(DIMENSION), vec![0.0; DIMENSION]);
-        for round in 0..8 {
-            let sum = generate_sum(round);
-            for (total, &value) in totals.iter_mut().zip(&sum) {
-                *total += value as f32;
-            }
-            result = take_step(&result, &compact_plan, &sum);
-        }
-        let length = result.compact_step.as_ref().unwrap().as_bytes().len();
-        assert_eq!(length, 8 + 516 * (2 + 8 * usize::from(bits)));
-        let weights = result.model.to_flat();
-        let errors = (weights.iter().zip(&totals)).map(|(weight, total)| (weight - total).abs());
-        let (error, limit) = (
-            errors.fold(0.0, f32::max),
-            1_000.0 / (2_f32.powi(i32::from(bits) - 1) - 1.0),
-        );
-        assert!(error > 0.0 && error <= 1.01 * limit, "{bits} bits: {error}");
-
-        let result = take_step(&result, &create_plan("", DIMENSION), &[0; DIMENSION]);
-        assert!(result.model.to_flat() == totals, "{bits} bits");
-        assert!(result.optimizer_state.is_empty());
-    }
-}
-
-#[test]
-fn moments_and_remainders_survive_each_change_of_the_settings() {
-    let (mut exact, mut switched) = (start_from_zeros(DIMENSION), start_from_zeros(DIMENSION));
-    for (round, (optimizer, step)) in (0..).zip([
-        ("fedavgm", ""),
-        ("fedavgm", "step_bits = 2"),
-        ("fedavgm", "step_bits = 5"),
-        ("fedadam", "step_bits = 5"),
-        ("fedadam", "step_bits = 3"),
-        ("fedadam", ""),
-    ]) {
-        let (sum, optimizer) = (generate_sum(round), format!("optimizer = '{optimizer}'\n"));
-        exact = take_step(&exact, &create_plan(&optimizer, DIMENSION), &sum);
-        switched = take_step(
-            &switched,
-            &create_plan(&(optimizer + step), DIMENSION),
-            &sum,
-        );
-    }
-    assert_eq!(switched.optimizer_state, exact.optimizer_state);
-    for (actual, expected) in switched.model.to_flat().iter().zip(exact.model.to_flat()) {
-        assert!((actual - expected).abs() < 0.002, "{actual}, {expected}");
-    }
-}
-
-#[test]
-fn extreme_steps_leave_everything_finite() {
-    for bits in STEP_BITS {
-        for factor in [1e30, 1e-22, 1e-30] {
-            let plan = TrainingPlan {
-                scale: factor,
-                ..create_plan(
-                    &format!("step_bits = {bits}\nlearning_rate = {factor:e}"),
-                    3,
-                )
-            };
-            let mut result = start_from_zeros(3);
-            for sum in [[32_767, -1, 0], [32_767, -1, 0], [-32_767, 1, 0]] {
-                result = take_step(&result, &plan, &sum);
-            }
-            OptimizerState::decode(result.optimizer_state.as_bytes().clone()).unwrap();
-            assert_eq!(result.model.to_flat()[2], 0.0);
+fn step_publishes_a_coefficient_far_below_its_neighbors() {
+    for (dimension, bank_count) in [(20_000, 4), (20_000, BANK_COUNT), (DIMENSION, BANK_COUNT)] {
+        for settings in ["", "step_bits = 4", "step_bits = 2"] {
+            let mut sum = generate_sum(dimension, 10_000);
+            sum[1..5].copy_from_slice(&[1, -1, 2, 0]);
+            let model = create_model(&[("weights", &[dimension])]);
+            let (_, values) = publish_sum(settings, &model, &sum, bank_count);
+            assert_eq!(
+                values[1..5],
+                sum[1..5],
+                "{settings:?}, {dimension} coordinates"
+            );
         }
     }
 }
 
-fn create_batch_norm_model() -> Model {
-    let tensors = [
-        create_vector("bn.running_mean", &[0.5]),
-        create_vector("bn.running_var", &[2.0]),
-        create_vector("bn.weight", &[1.0, 2.0]),
-        create_tensor("bn.num_batches_tracked", Dtype::I64, &[], &[7.0]),
-    ];
-    Model::from_tensors(&tensors, &[]).unwrap()
-}
-
-fn step_batch_norm_model(settings: &str) -> StepResult {
-    let model = create_batch_norm_model();
-    let settings = format!("l2_bound = 1.0\nreport = false\nstatistics_bound = 1.0\n{settings}");
-    let plan = parse_settings(&settings).resolve_round(&PlanInputs {
-        profile: UpdateProfile::new(&model),
-        ..PlanInputs::new(2)
-    });
-    let previous = StepResult {
-        model,
-        ..start_from_zeros(2)
-    };
-    take_step(&previous, &plan.unwrap(), &[20_000, -7_001, 12_345, -321])
-}
-
 #[test]
-fn running_statistics_are_not_rounded() {
-    let [exact, compact] = ["", "step_bits = 2"].map(|it| step_batch_norm_model(it).model);
-    let initial = Moments {
-        mean: 0.5,
-        variance: 2.0,
-    };
-    assert_ne!(exact.get_statistics(), [initial]);
-    assert_eq!(compact.get_statistics(), exact.get_statistics());
-    assert_ne!(compact.to_flat(), exact.to_flat());
-}
-
-#[test]
-fn invalid_steps_and_settings_are_refused() {
-    let step = step_batch_norm_model("step_bits = 4").compact_step.unwrap();
-    for (index, bytes, expected) in [
-        (6, &[3][..], "magic PGSTEP and version 1 or 2"),
-        (7, &[9], "the codes have 9 bits"),
-        (7, &[5], "the length is 50, expected 58"),
-        (15, &[0xc0], "statistic 0 is not finite or has a negative"),
-        (16, &[0x80, 0x7f], "the scale of block 0 is not finite"),
+fn finest_bins_that_fit_the_budget_are_used() {
+    let model = create_model(&[("weights", &[DIMENSION])]);
+    for (settings, limit, coarseness, budget) in [
+        ("", 9, 0, 55_000),
+        ("", 11, 1, 55_000),
+        ("", 45, 4, 55_000),
+        ("", 150, 16, 55_000),
+        ("step_bits = 8", 150, 0, 110_001),
+        ("step_bits = 2", 2, 16, 30_000),
     ] {
-        let mut altered = step.as_bytes().to_vec();
-        altered[index..][..bytes.len()].copy_from_slice(bytes);
-        let result = CompactStep::from_bytes(altered.into()).apply_to(&create_batch_norm_model());
-        assert_error_contains(result, expected);
+        let sum = generate_sum(DIMENSION, limit);
+        let (step, values) = publish_sum(settings, &model, &sum, BANK_COUNT);
+        assert_eq!(step.get_coarseness().unwrap(), coarseness, "{limit}");
+        assert!(step.as_bytes().len() <= budget, "{limit}: {step:?}");
+        assert_eq!(values == sum, coarseness == 0 || limit == 2, "{limit}");
     }
-    for bits in [0, 1, 9] {
-        let result = parse_settings(&format!("step_bits = {bits}")).resolve(4);
-        assert_error_contains(result, "expected 2 to 8");
-    }
-
-    let state = take_step(
-        &start_from_zeros(2),
-        &create_plan("step_bits = 4", 2),
-        &[1, 2],
-    );
-    let (model, plan) = (
-        start_from_zeros(3).model,
-        create_plan("optimizer = 'fedadam'", 3),
-    );
-    let result = take_server_step(&model, &state.optimizer_state, &plan, &[0; 3], 1);
-    assert_error_contains(result, "optimizer state has 2 coordinates");
 }
 
-/// Returns the model and the results of `round_count` steps whose sums are equal for the tensors `a` and `c`.
-fn train_equal_tensors(rules_version: u32, round_count: u64) -> (Model, StepResult) {
-    let [copy, bias] = [300, 10].map(|length| vec![0.5; length]);
-    let tensors = [("a", &copy), ("b", &bias), ("c", &copy), ("d", &copy)];
-    let model =
-        Model::from_tensors(&tensors.map(|(name, it)| create_vector(name, it)), &[]).unwrap();
-    let mut result = StepResult {
-        model,
-        ..start_from_zeros(1)
-    };
-    let mut base = result.model.clone();
-    for round in 1..=round_count {
-        // The exact step of round 4 applies the remainders.
-        let plan = create_plan(if round < 4 { "step_bits = 4" } else { "" }, 910);
-        let mut sum = generate_sum(round)[..910].to_vec();
-        sum.copy_within(..300, 310);
-        base = result.model.clone();
-        result = (take_step(&result, &plan, &sum).equalize_tensors(
-            rules_version,
-            &base,
-            &result.optimizer_state,
-            &sum,
-        ))
-        .unwrap();
-        if let Some(step) = &result.compact_step {
-            assert_eq!(step.apply_to(&base).unwrap(), result.model);
-        }
+/// In the first rounds of Adam, every bank moves every weight by nearly the same distance.
+#[test]
+fn narrow_peak_far_from_zero_fits_the_budget() {
+    let model = create_model(&[("weights", &[DIMENSION])]);
+    for (bank_count, peak, limit) in [(3_000, 5_600, 300), (12_000, 22_400, 600)] {
+        let sum = generate_sum(DIMENSION, limit).into_iter();
+        let sum = Vec::from_iter(sum.map(|noise| (peak + noise) * (1 - 2 * (noise & 1))));
+        let (step, _) = publish_sum("", &model, &sum, bank_count);
+        assert!(step.as_bytes().len() <= 55_000, "{bank_count}: {step:?}");
     }
-    (base, result)
+}
+
+#[test]
+fn coarsest_bins_have_a_bounded_error_and_keep_the_sign() {
+    let sum = Vec::from_iter(-50_000..=50_000);
+    let mut shuffled = sum.clone();
+    rand::seq::SliceRandom::shuffle(&mut shuffled[..], &mut create_rng(0));
+    let model = create_model(&[("weights", &[DIMENSION])]);
+    let (_, mut values) = publish_sum("", &model, &shuffled, BANK_COUNT);
+    for (&value, exact) in values.iter().zip(shuffled) {
+        let error = (value - exact).abs();
+        assert!(
+            error <= 44 && 100 * error <= 46 * exact.abs(),
+            "{exact}: {value}"
+        );
+    }
+    values.sort_unstable();
+    assert!(
+        values
+            .iter()
+            .zip(values.iter().rev())
+            .all(|(low, high)| *low == -high)
+    );
+    values.retain(|value| (0..60).contains(value));
+    values.dedup();
+    assert_eq!(values, [0, 1, 2, 4, 8, 16, 30, 50]);
+}
+
+#[test]
+fn small_tensors_and_sums_of_few_banks_are_lossless() {
+    let model = create_model(&[
+        ("a", &[3]),
+        ("b", &[70, 1_000]),
+        ("c", &[0, 5]),
+        ("d", &[256, 256]),
+    ]);
+    let sum = generate_sum(model.get_dimension(), 30_000);
+    assert!(publish_sum("", &model, &sum, 256).1 == sum);
+    let (_, values) = publish_sum("", &model, &sum, 257);
+    assert!(values[..3] == sum[..3] && values[70_003..] == sum[70_003..]);
+    assert!(values != sum);
+
+    let weights = SumWeights {
+        total: 4_096,
+        max_per_bank: 64,
+        participant_count: 256,
+    };
+    let plan = create_plan("", sum.len(), weights.total);
+    let next = take_step((&model, &OptimizerState::default()), &plan, &sum, weights);
+    assert_eq!(next.compact_step.unwrap().get_coarseness(), Ok(0));
+}
+
+#[test]
+fn every_magnitude_and_shape_is_decoded() {
+    let mut rng = create_rng(1);
+    let model = create_model(&[
+        ("a", &[]),
+        ("b", &[64, 3, 700]),
+        ("c", &[5_000, 16]),
+        ("d", &[1_100, 64]),
+    ]);
+    for (participant_count, max_shift) in [(1, 32), (1, 1), (70_000, 32), (70_000, 1)] {
+        let draw_value = |_| rng.random::<i32>() >> rng.random_range(0..max_shift);
+        let mut sum = Vec::from_iter((0..model.get_dimension()).map(draw_value));
+        sum[1..3].copy_from_slice(&[i32::MAX, -i32::MAX]);
+        let weights = SumWeights {
+            total: 70_000,
+            max_per_bank: 70_000,
+            participant_count,
+        };
+        let plan = create_plan("", sum.len(), weights.total);
+        let next = take_step((&model, &OptimizerState::default()), &plan, &sum, weights);
+        let is_exact = (next.model.to_flat().iter().zip(&sum)).all(|(it, &sum)| *it == sum as f32);
+        assert_eq!(is_exact, participant_count == 1);
+    }
+    let zeros = vec![0; model.get_dimension()];
+    assert!(
+        publish_sum("", &model, &zeros, BANK_COUNT)
+            .0
+            .as_bytes()
+            .len()
+            < 4_000
+    );
+}
+
+#[test]
+fn scales_of_rows_and_columns_shorten_a_matrix() {
+    let mut sum = generate_sum(300 * 300, 1_000);
+    for (index, value) in sum.iter_mut().enumerate() {
+        *value /= 1 << (index / 300 % 6 + index % 6);
+    }
+    let [matrix, vector] = [&[300, 300][..], &[300 * 300]].map(|shape| {
+        publish_sum("", &create_model(&[("a", shape)]), &sum, 3)
+            .0
+            .as_bytes()
+            .len()
+    });
+    assert!(10 * matrix < 9 * vector, "{matrix}, {vector}");
 }
 
 #[test]
 fn tensors_that_are_trained_alike_stay_equal() {
-    for round_count in 1..=4 {
-        let weights = train_equal_tensors(3, round_count).1.model.to_flat();
-        assert_eq!(weights[..300], weights[310..610]);
-        assert_ne!(weights[..300], weights[610..]);
+    let mut model = create_model(&[("a", &[300, 300]), ("b", &[10]), ("c", &[300, 300])]);
+    let mut state = OptimizerState::default();
+    for optimizer in ["fedavgm", "fedavgm", "fedadam", "fedadam"] {
+        let mut sum = generate_sum(model.get_dimension(), 5_000);
+        sum.copy_within(..90_000, 90_010);
+        let plan = TrainingPlan {
+            report: None,
+            ..resolve_toml(&format!("optimizer = '{optimizer}'"), sum.len())
+        };
+        let next = take_step((&model, &state), &plan, &sum, BANK_COUNT);
+        (model, state) = (next.model, next.optimizer_state);
+        let weights = model.to_flat();
+        assert!(weights[..90_000] == weights[90_010..] && weights[0] != 0.0);
     }
-    let weights = train_equal_tensors(2, 1).1.model.to_flat();
-    assert_ne!(weights[..300], weights[310..610]);
 }
 
 #[test]
-fn equal_tensors_with_different_remainders_are_not_copied() {
-    for first_sum in [[700, 30, 0], [700, 0, 30]] {
-        let tensors = ["a", "b", "c"].map(|name| create_vector(name, &[0.0]));
-        let mut result = start_from_zeros(1);
-        result.model = Model::from_tensors(&tensors, &[]).unwrap();
-        let compact = "step_bits = 4";
-        for (settings, sum) in [(compact, first_sum), (compact, [700, 0, 0]), ("", [0; 3])] {
-            let next = take_step(&result, &create_plan(settings, 3), &sum);
-            result = next
-                .equalize_tensors(3, &result.model, &result.optimizer_state, &sum)
-                .unwrap();
-        }
+fn remainder_of_the_block_code_is_applied_once() {
+    let (model, sum) = (
+        create_model(&[("weights", &[DIMENSION])]),
+        generate_sum(DIMENSION, 1_000),
+    );
+    let plan = create_plan("version = 3\nstep_bits = 2", DIMENSION, 1);
+    let mut next = take_server_step(&model, &OptimizerState::default(), &plan, &sum, 1).unwrap();
+    let expected = Vec::from_iter(sum.iter().map(|&value| value as f32));
+    assert!(next.model.to_flat() != expected);
+    for _ in 0..2 {
+        let plan = create_plan("", DIMENSION, 1);
+        next = take_step(
+            (&next.model, &next.optimizer_state),
+            &plan,
+            &vec![0; DIMENSION],
+            1,
+        );
+        assert!(next.model.to_flat() == expected && next.optimizer_state.is_empty());
+    }
+}
+
+#[test]
+fn running_statistics_are_those_of_the_exact_step() {
+    let tensors = [
+        create_vector("bn.running_mean", &[0.5]),
+        create_vector("bn.running_var", &[2.0]),
+        create_vector("bn.weight", &vec![0.0; DIMENSION]),
+    ];
+    let (model, state) = (
+        Model::from_tensors(&tensors, &[]).unwrap(),
+        OptimizerState::default(),
+    );
+    let inputs = PlanInputs {
+        profile: UpdateProfile::new(&model),
+        ..PlanInputs::new(DIMENSION)
+    };
+    let [exact_plan, plan] =
+        ["step_bits = 'exact'", ""].map(|it| parse_settings(it).resolve_round(&inputs).unwrap());
+    let sum = generate_sum(plan.list_segments().map(|it| it.dimension).sum(), 4_000_000);
+    let exact = take_server_step(&model, &state, &exact_plan, &sum, BANK_COUNT)
+        .unwrap()
+        .model;
+    let compact = take_step((&model, &state), &plan, &sum, BANK_COUNT).model;
+    assert_ne!(exact.get_statistics(), model.get_statistics());
+    assert_eq!(compact.get_statistics(), exact.get_statistics());
+    assert!(compact.to_flat() != exact.to_flat());
+}
+
+#[test]
+fn encoding_is_frozen_for_any_number_of_threads() {
+    let model = create_model(&[("a", &[100]), ("b", &[400, 500]), ("c", &[70_000])]);
+    let mut sum = generate_sum(model.get_dimension(), 20_000);
+    (sum.iter_mut().enumerate())
+        .for_each(|(index, value)| *value /= 1 << (index % 5 + index / 30_000));
+    for thread_count in [1, 3] {
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .build()
+            .unwrap();
+        let (step, _) = pool.install(|| publish_sum("", &model, &sum, BANK_COUNT));
         assert_eq!(
-            result.model.to_flat()[1..],
-            first_sum.map(|it| it as f32)[1..]
+            hex::encode(Sha256::digest(step.as_bytes())),
+            "0fbd64d90c2e1189c4662c3316979bd5699be43302efbc69d2e8907a2d7313a1"
         );
     }
 }
 
-/// Returns the second of 20,000 weights after a round whose sum is 1 for it, and 100 for the first.
-fn publish_small_coefficient(settings: &str) -> f32 {
-    let mut sum = vec![0; 20_000];
-    sum[..2].copy_from_slice(&[100, 1]);
-    let plan = resolve_toml(&format!("scale = 1.0\n{settings}"), sum.len());
-    take_step(&start_from_zeros(sum.len()), &plan, &sum)
-        .model
-        .to_flat()[1]
-}
-
 #[test]
-fn default_step_publishes_a_coefficient_far_below_its_neighbors() {
-    assert_eq!(publish_small_coefficient(""), 1.0);
-}
-
-#[test]
-#[should_panic(expected = "known issue: the compact step withholds a small coefficient")]
-fn known_issue_compact_step_publishes_a_coefficient_far_below_its_neighbors() {
-    assert!(
-        publish_small_coefficient("step_bits = 4") > 0.5,
-        "known issue: the compact step withholds a small coefficient"
+fn altered_step_is_refused_or_gives_a_valid_model() {
+    let (model, state) = (
+        create_model(&[("a", &[64, 64]), ("b", &[9])]),
+        OptimizerState::default(),
     );
-}
-
-#[test]
-fn copy_outside_the_model_is_refused() {
-    let (base, result) = train_equal_tensors(3, 1);
-    let encoding = result.compact_step.unwrap().as_bytes().to_vec();
-    let (blocks, copy) = encoding.split_at(CompactStep::compute_length(4, 910, 0));
-    let encode_copy = |fields: [u32; 3]| fields.map(u32::to_le_bytes).concat();
-    assert_eq!(copy, encode_copy([0, 310, 300]));
-    for (copies, expected) in [
-        (encode_copy([0, 611, 300]), "ends after 910"),
-        (encode_copy([u32::MAX, 310, 300]), "out of order"),
-        ([copy, copy].concat(), "out of order"),
-        (copy[..11].to_vec(), "the length is"),
-    ] {
-        let step = CompactStep::from_bytes([blocks, &copies].concat().into());
-        assert_error_contains(step.apply_to(&base), expected);
+    let sum = generate_sum(model.get_dimension(), 10);
+    let encoding = publish_sum("step_bits = 4", &model, &sum, 3)
+        .0
+        .as_bytes()
+        .to_vec();
+    let apply_bytes =
+        |bytes: &[u8]| CompactStep::from_bytes(bytes.to_vec().into()).apply_to(&model, &state);
+    for index in 0..encoding.len() {
+        assert!(apply_bytes(&encoding[..index]).is_err());
+        for byte in [0, 0x7f, 0xff] {
+            let mut altered = encoding.clone();
+            altered[index] = byte;
+            if let Ok((next, _)) = apply_bytes(&altered) {
+                Model::decode(next.as_bytes().clone()).unwrap();
+            }
+        }
     }
+    assert_error_contains(apply_bytes(b"PGSTEP\x01\x04"), "magic PGSTEP and version 3");
+    assert_error_contains(
+        apply_bytes(&[&encoding[..], &[0]].concat()),
+        "bytes of ranges, expected",
+    );
+    let other = create_model(&[("a", &[4_105])]);
+    let result = CompactStep::from_bytes(encoding.into()).apply_to(&other, &state);
+    assert_error_contains(result, "130 classes, expected 17");
 }

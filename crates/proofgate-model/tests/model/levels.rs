@@ -342,6 +342,7 @@ fn publish_channel(banks: &[(u32, [f64; 2])]) -> [f64; 2] {
     let weights = SumWeights {
         total: banks.iter().map(|bank| bank.0).sum(),
         max_per_bank: banks.iter().map(|bank| bank.0).max().unwrap(),
+        participant_count: banks.len() as u32,
     };
     let (plan, state) = (training.resolve_plan(), OptimizerState::default());
     let result = take_server_step(&training.model, &state, &plan, &sum, weights).unwrap();

@@ -1,5 +1,6 @@
 //! Tests of the public API.
 
+mod block_step;
 mod coarse_steps;
 mod compact_step;
 mod encoding;

@@ -185,13 +185,15 @@ fn large_rosters_get_fewer_bits() {
 }
 
 #[test]
-fn the_default_step_has_momentum_and_is_compact_only_in_version_2() {
+fn the_default_step_has_momentum_and_is_compact_unless_the_model_is_inline() {
     let with_momentum = |momentum| Optimizer::FedAvgM {
         learning_rate: 1.0,
         momentum,
     };
     for (text, dimension, expected) in [
-        ("", 16_385, (with_momentum(0.5), None)),
+        ("", 16_384, (with_momentum(0.5), None)),
+        ("", 16_385, (with_momentum(0.5), Some(4))),
+        ("version = 3", 16_385, (with_momentum(0.5), None)),
         ("version = 2", 16_384, (with_momentum(0.5), None)),
         ("version = 2", 16_385, (with_momentum(0.5), Some(4))),
         (

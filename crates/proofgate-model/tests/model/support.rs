@@ -191,6 +191,7 @@ impl Training {
         let weights = SumWeights {
             total: count,
             max_per_bank: self.max_weight,
+            participant_count: count,
         };
         StepResult {
             model: self.model,

@@ -10,7 +10,7 @@ mod server;
 use std::time::{Duration, SystemTime};
 
 use proofgate_core::{BankId, Body, Committee};
-use proofgate_model::CompactStep;
+use proofgate_model::{CompactStep, DEFAULT_STEP_BITS};
 use tokio::time::Instant;
 
 pub use self::{
@@ -23,8 +23,8 @@ use crate::workload::{
 };
 
 const CHUNK_BYTES: usize = 256 * 1_024;
-/// Packed blocks are as wide as their largest value, about this many standard deviations each way.
-const BLOCK_PEAK_RATIO: f64 = 3.0;
+/// `sqrt(2 * pi * e)`: a normal value has the entropy of a uniform one over this many standard deviations.
+const NORMAL_ENTROPY_WIDTH: f64 = 4.13;
 
 /// What every process of one run must agree on.
 #[derive(Clone, Debug)]
@@ -35,7 +35,7 @@ pub struct FloorPlan {
     pub servers: Vec<String>,
     /// When the round opens.
     pub opening: SystemTime,
-    /// The bytes that each bank receives; by default the compact step's size, or an estimate of the aggregate's.
+    /// The bytes that each bank receives; by default an estimate of the compact step's size.
     pub download_bytes: Option<usize>,
 }
 
@@ -64,18 +64,18 @@ impl FloorPlan {
 
     fn get_download_bytes(&self) -> usize {
         let round = &self.workload.round;
-        if let Some(bits) = round.step_bits {
-            let length = CompactStep::compute_length(bits, round.dimension, 0);
-            return self.download_bytes.unwrap_or(length);
-        }
         let deviation = round.l2_bound as f64
             * (f64::from(self.workload.banks.count) / round.dimension as f64).sqrt();
-        let bit_count = (2.0 * BLOCK_PEAK_RATIO * deviation)
-            .log2()
-            .ceil()
-            .clamp(1.0, 32.0);
-        self.download_bytes
-            .unwrap_or(round.dimension * bit_count as usize / 8)
+        let bit_count = (NORMAL_ENTROPY_WIDTH * deviation).log2().clamp(1.0, 32.0);
+        let lossless_bytes = (round.dimension as f64 * bit_count / 8.0) as usize;
+        let step_bits = round.step_bits.unwrap_or(DEFAULT_STEP_BITS);
+        let budget = CompactStep::compute_budget(step_bits, round.dimension);
+        self.download_bytes.unwrap_or(
+            match CompactStep::may_round(self.workload.banks.count, round.dimension) {
+                true => lossless_bytes.min(budget),
+                false => lossless_bytes,
+            },
+        )
     }
 
     fn count_holders(&self) -> usize {

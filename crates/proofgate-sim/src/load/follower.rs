@@ -236,7 +236,8 @@ impl RoundFollower {
             },
             scale: plan.scale,
             server_step,
-            step_bits: plan.step_bits,
+            step_bits: plan.step_bits.filter(|_| plan.has_block_step()),
+            has_step_budget: plan.step_bits.is_some() && !plan.has_block_step(),
             min_participants: *min_participants as usize,
         };
         let (deadline_s, signers) = (

@@ -127,7 +127,7 @@ pub struct Round {
     pub duration_s: f64,
     /// With fewer accepted updates, the round is aborted.
     pub min_participants: u32,
-    /// The bits per coordinate of the compact step; the step is exact by default.
+    /// The size budget of the compact step, in bits per coordinate; by default, the product's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub step_bits: Option<u8>,
 }
@@ -377,7 +377,7 @@ impl Workload {
             duration: Duration::from_secs_f64(self.round.duration_s),
             min_participants: Some(self.round.min_participants),
             training: TrainingSettings {
-                step_bits: Some(StepBits::from_bits(self.round.step_bits)),
+                step_bits: self.round.step_bits.map(StepBits::Compact),
                 ..TrainingSettings::from_integer_bounds(
                     self.round.coordinate_bound,
                     self.round.l2_bound,

@@ -1,4 +1,4 @@
-//! Switches the compact step on and off in a running cluster.
+//! Switches between the block code, the compact step and the exact step in a running cluster.
 
 use proofgate_core::{BankId, RoundSettings};
 use proofgate_model::{Model, OptimizerState};
@@ -8,17 +8,18 @@ use crate::support::{
     cluster::{TestCluster, create_large_model_settings},
 };
 
-/// The model is too large to be inline, and so is a step of 4 bits.
-const DIMENSION: usize = 130_000;
+/// The model is too large to be inline, and so is its step.
+const DIMENSION: usize = 200_000;
 
-fn create_step_settings(step_bits: Option<u8>) -> RoundSettings {
+fn create_step_settings(version: u32, step_bits: Option<u8>) -> RoundSettings {
     let mut settings = create_large_model_settings();
     settings.training.step_bits = Some(proofgate_model::StepBits::from_bits(step_bits));
+    settings.training.version = Some(version);
     settings
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_model_is_the_exact_sum_once_the_compact_step_is_off() {
+async fn the_model_is_the_exact_sum_once_the_block_code_is_off() {
     let cluster = TestCluster::create(0, 2, create_large_model_settings())
         .start_nodes()
         .await;
@@ -32,8 +33,9 @@ async fn the_model_is_the_exact_sum_once_the_compact_step_is_off() {
     let update = Vec::from_iter((0..DIMENSION).map(|index| (index % 7) as i16 - 3));
     shell.write_file("model.safetensors", initial.as_bytes());
 
-    for (number, step_bits) in (1_u8..).zip([Some(4), Some(2), None]) {
-        cluster.configure_rounds(&create_step_settings(step_bits));
+    let steps = [(3, Some(2)), (4, Some(4)), (4, Some(2)), (4, None)];
+    for (number, (version, step_bits)) in (1_u8..).zip(steps) {
+        cluster.configure_rounds(&create_step_settings(version, step_bits));
         cluster.open_held_round().await;
         let round = bank.await_next_round().await.unwrap();
         bank.submit(&round, update.clone()).await.unwrap();
@@ -42,17 +44,15 @@ async fn the_model_is_the_exact_sum_once_the_compact_step_is_off() {
         let ended = cluster.end_round(&bank, &round).await;
         let step = ended.certificate.statement.get_compact_step();
         assert_eq!(step.is_some(), step_bits.is_some());
-        if step.is_some() {
+        // Round 2 follows a download of the remainders, which runs in the background.
+        if number == 3 {
             let received = count_received() - received_before;
             assert!(received < initial.as_bytes().len() as u64 / 2, "{received}");
         }
         let sums = update
             .iter()
             .map(|&value| f32::from(value) * f32::from(number) * STEP);
-        assert_eq!(
-            ended.model.to_flat().into_iter().eq(sums),
-            step_bits.is_none()
-        );
+        assert_eq!(ended.model.to_flat().into_iter().eq(sums), version == 4);
 
         let report = shell.run_script(&format!(
             "proofgate model get --base model.safetensors --output model.safetensors
