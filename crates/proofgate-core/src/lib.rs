@@ -20,6 +20,7 @@ mod ids;
 pub mod pacing;
 pub mod placement;
 pub mod protobuf;
+pub mod raft_messages;
 mod receipt;
 pub mod recovery;
 mod refusal;

@@ -11,7 +11,7 @@ use super::{RaftTypes, Replica, message_check::MessageError, types::Entry};
 /// A longer log is replaced by a snapshot, during a round too.
 const COMPACTION_BYTES: usize = 128 << 20;
 /// A longer log takes no entry until it is compacted. An honest leader's uncommitted entries are far shorter.
-pub(super) const MAX_LOG_BYTES: usize = 512 << 20;
+const MAX_LOG_BYTES: usize = 512 << 20;
 const COMPACTION_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns about the memory that `entries` take.
@@ -53,7 +53,7 @@ impl Replica {
     ) -> Result<(), MessageError> {
         match request.entries.is_empty() || self.log.get_byte_count() <= MAX_LOG_BYTES {
             true => Ok(()),
-            false => Err(MessageError::LogFull),
+            false => Err(MessageError::LogFull(MAX_LOG_BYTES)),
         }
     }
 }

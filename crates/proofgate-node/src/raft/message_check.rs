@@ -1,82 +1,36 @@
-//! Checks Raft messages before openraft sees them.
-//!
-//! openraft never truncates committed entries, but it trusts a peer to send well-formed messages.
-//! Entries out of order would overwrite committed ones, and a snapshot replaces the whole log.
+//! Applies [`proofgate_core::raft_messages`] to openraft's types, before openraft sees a message.
 
 use openraft::{EntryPayload, Membership, raft::AppendEntriesRequest};
+pub(super) use proofgate_core::raft_messages::MessageError;
+use proofgate_core::raft_messages::{self, EntryId, LeaderId};
 
-use super::{
-    CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote, log_limit::MAX_LOG_BYTES,
-};
+use super::{CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote};
 use crate::rpc::AppendResponse;
 
-/// No honest cluster reaches this term or index, and no arithmetic on a lower one overflows.
-const MAX_COUNTER: u64 = 1 << 62;
-
-/// Why a Raft message was refused.
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
-pub(super) enum MessageError {
-    #[error("it has a write count that this coordinator never issued")]
-    ForgedWriteCount,
-    #[error("its vote belongs to another disk than its sender's")]
-    ForeignVote,
-    #[error("its sender is not an elected leader")]
-    UncommittedVote,
-    #[error("its log ids are not consecutive, or are newer than its vote")]
-    Disordered,
-    #[error("its membership has no voters, or a voter without an address")]
-    InvalidMembership,
-    #[error("it does not answer the request")]
-    UnrelatedResponse,
-    #[error("its snapshot is invalid: {0}")]
-    InvalidSnapshot(String),
-    #[error("its snapshot cannot be decoded: {0}")]
-    UnreadableSnapshot(String),
-    #[error("its snapshot lacks {0} that this coordinator holds")]
-    IncompleteSnapshot(&'static str),
-    #[error("it has entries of version 1, which carry no evidence")]
-    PredatesUpgrade,
-    #[error("its sender's disk belongs to another coordinator")]
-    ForeignDisk,
-    #[error("a term or a log index exceeds {MAX_COUNTER}")]
-    OutOfRange,
-    #[error("it contradicts the committed entry {0}")]
-    ContradictsCommitted(LogId),
-    #[error("the log has over {MAX_LOG_BYTES} bytes that it cannot compact")]
-    LogFull,
+fn to_leader_id(vote: &Vote) -> LeaderId {
+    let (term, raft_id) = (vote.leader_id.term, vote.leader_id.node_id);
+    LeaderId { term, raft_id }
 }
 
-impl MessageError {
-    /// Returns whether the sender runs modified code. An honest sender can cause the other errors
-    /// with a later release, or after a third coordinator has forked the log or raised the term.
-    pub fn is_evidence_of_lie(&self) -> bool {
-        use MessageError::*;
-        !matches!(
-            self,
-            UnreadableSnapshot(_)
-                | IncompleteSnapshot(_)
-                | PredatesUpgrade
-                | ForeignDisk
-                | OutOfRange
-                | LogFull
-                | ContradictsCommitted(_)
-        )
+fn to_entry_id(LogId { leader_id, index }: LogId) -> EntryId {
+    let (term, raft_id) = (leader_id.term, leader_id.node_id);
+    EntryId {
+        leader: LeaderId { term, raft_id },
+        index,
     }
+}
+
+fn get_elected_leader(vote: &Vote) -> Result<LeaderId, MessageError> {
+    (vote.is_committed().then(|| to_leader_id(vote))).ok_or(MessageError::UncommittedVote)
 }
 
 /// Checks that `vote` is that of the disk `sender`.
 pub(super) fn check_vote(vote: &Vote, sender: u64) -> Result<(), MessageError> {
-    if vote.leader_id().node_id != sender {
-        return Err(MessageError::ForeignVote);
-    }
-    check_term(vote)
+    to_leader_id(vote).check_sender(sender)
 }
 
 pub(super) fn check_term(vote: &Vote) -> Result<(), MessageError> {
-    if vote.leader_id().term > MAX_COUNTER {
-        return Err(MessageError::OutOfRange);
-    }
-    Ok(())
+    to_leader_id(vote).check_term()
 }
 
 /// Checks a follower's answer to the entries after `previous`, up to `last`.
@@ -97,25 +51,20 @@ pub(super) fn check_append(
     request: &AppendEntriesRequest<RaftTypes>,
     committed: Option<LogId>,
 ) -> Result<(), MessageError> {
-    let mut previous = request.prev_log_id;
-    check_log_id(previous, &request.vote, committed)?;
-    for entry in &request.entries {
-        let expected_index = previous.map_or(0, |log_id| log_id.index + 1);
-        if entry.log_id.index != expected_index || Some(entry.log_id) <= previous {
-            return Err(MessageError::Disordered);
-        }
-        previous = Some(entry.log_id);
-        check_log_id(previous, &request.vote, committed)?;
-        if let EntryPayload::Membership(membership) = &entry.payload {
-            check_membership(membership)?;
-        }
-    }
-    match (request.leader_commit, previous) {
-        (Some(commit), Some(last)) if !is_ordered_by_index(commit, last) => {
-            Err(MessageError::ContradictsCommitted(commit))
-        }
-        _ => Ok(()),
-    }
+    let entries = request
+        .entries
+        .iter()
+        .map(|entry| to_entry_id(entry.log_id));
+    let [previous, commit, committed] =
+        [request.prev_log_id, request.leader_commit, committed].map(|it| it.map(to_entry_id));
+    get_elected_leader(&request.vote)?.check_append((previous, entries), commit, committed)?;
+    request
+        .entries
+        .iter()
+        .try_for_each(|entry| match &entry.payload {
+            EntryPayload::Membership(membership) => check_membership(membership),
+            _ => Ok(()),
+        })
 }
 
 /// Checks entries for a coordinator whose `consortium.toml` has the charter. An empty disk would apply
@@ -139,51 +88,16 @@ pub(super) fn check_snapshot_meta(
         return Err(MessageError::Disordered);
     }
     check_membership(meta.last_membership.membership())?;
-    check_log_id(meta.last_log_id, vote, committed)
+    let leader = get_elected_leader(vote)?;
+    (meta.last_log_id).map_or(Ok(()), |last| {
+        leader.check_entry(to_entry_id(last), committed.map(to_entry_id))
+    })
 }
 
-/// A membership decides who may stall the log, never what is signed, so only its form is checked.
 fn check_membership(membership: &Membership<u64, DiskOwner>) -> Result<(), MessageError> {
-    let configurations = membership.get_joint_config();
-    let is_valid = (1..=2).contains(&configurations.len())
-        && configurations.iter().all(|voters| !voters.is_empty())
-        && membership
-            .voter_ids()
-            .all(|voter| membership.get_node(&voter).is_some());
-    is_valid
-        .then_some(())
-        .ok_or(MessageError::InvalidMembership)
-}
-
-/// Returns whether one log can hold both entries.
-fn is_ordered_by_index(first: LogId, second: LogId) -> bool {
-    first.cmp(&second) == first.index.cmp(&second.index)
-}
-
-/// Checks that the leader with `vote` can hold `log_id` in a log that includes `committed`.
-fn check_log_id(
-    log_id: Option<LogId>,
-    vote: &Vote,
-    committed: Option<LogId>,
-) -> Result<(), MessageError> {
-    if !vote.is_committed() {
-        return Err(MessageError::UncommittedVote);
-    }
-    let Some(log_id) = log_id else {
-        return Ok(());
-    };
-    if log_id.index > MAX_COUNTER {
-        return Err(MessageError::OutOfRange);
-    }
-    if log_id.leader_id > *vote.leader_id() {
-        return Err(MessageError::Disordered);
-    }
-    match committed {
-        Some(committed) if !is_ordered_by_index(log_id, committed) => {
-            Err(MessageError::ContradictsCommitted(committed))
-        }
-        _ => Ok(()),
-    }
+    raft_messages::check_membership(membership.get_joint_config(), |voter| {
+        membership.get_node(voter).is_some()
+    })
 }
 
 #[cfg(test)]
@@ -243,7 +157,9 @@ mod tests {
             (
                 EntryPayload::Blank,
                 (4, 9),
-                Err(ContradictsCommitted(log_id::<RaftTypes>(4, 1, 9))),
+                Err(ContradictsCommitted(to_entry_id(log_id::<RaftTypes>(
+                    4, 1, 9,
+                )))),
             ),
             (
                 EntryPayload::Membership(Membership::default()),
@@ -283,9 +199,6 @@ mod tests {
         assert_eq!(check_vote(&Vote::new(5, 1), 1), Ok(()));
         assert_eq!(check_vote(&Vote::new(5, 2), 1), Err(ForeignVote));
         assert_eq!(check_vote(&Vote::new(u64::MAX, 1), 1), Err(OutOfRange));
-        assert_eq!(
-            check_log_id(None, &Vote::new(5, 1), None),
-            Err(UncommittedVote)
-        );
+        assert_eq!(get_elected_leader(&Vote::new(5, 1)), Err(UncommittedVote));
     }
 }
