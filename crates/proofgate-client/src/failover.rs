@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, channel::mpsc, stream};
-use proofgate_core::{Committee, CoordinatorId};
+use proofgate_core::{Committee, CoordinatorId, timeouts::Backoff};
 use proofgate_transport::{Code, Endpoint, Status, run_hedged, split_into_chunks};
 use tokio::time::{sleep, sleep_until};
 
@@ -53,6 +53,8 @@ pub(crate) struct Schedule<'a> {
     pub is_urgent: bool,
     /// Whether to call all coordinators at once, in case the preferred one withholds the event.
     pub is_broadcast: bool,
+    /// Whether the coordinators beyond a majority are called as early as the others.
+    pub includes_minority: bool,
     /// The data that follows the request, in chunks.
     pub attachments: &'a [Bytes],
 }
@@ -66,7 +68,13 @@ impl Schedule<'_> {
         first_coordinator: None,
         is_urgent: false,
         is_broadcast: false,
+        includes_minority: false,
         attachments: &[],
+    };
+    /// The first call of a session, which may be close to a deadline and knows no coordinator that answers.
+    pub const FIRST_CALL: Self = Self {
+        includes_minority: true,
+        ..Self::IMMEDIATE
     };
     /// A request or a response of up to a few megabytes.
     pub const BULK: Self = Self {
@@ -103,8 +111,8 @@ impl Schedule<'_> {
 
 /// Returns the delay before a retry: from 10 ms up to 200 ms, with jitter.
 pub(crate) fn compute_backoff(failure_count: u32) -> Duration {
-    let limit_ms = (20 << failure_count.min(4)).min(200);
-    Duration::from_millis(rand::random_range(limit_ms / 2..=limit_ms))
+    let backoff = Backoff::new(Duration::from_millis(20), Duration::from_millis(200));
+    (backoff.compute_delay(failure_count)).mul_f64(rand::random_range(0.5..=1.0))
 }
 
 /// Returns the delay before a coordinator is called again. A failure that outlasts an election may
@@ -133,7 +141,7 @@ async fn wait_for_turn(
         2 => schedule.hedge_delay,
         _ => Duration::ZERO,
     };
-    if position == coordinator_count / 2 + 1 {
+    if position == coordinator_count / 2 + 1 && !schedule.includes_minority {
         delay += (schedule.hedge_delay + extension) * MINORITY_DELAY_COUNT;
     }
     for _ in 0..HEDGE_STEP_COUNT {
@@ -371,18 +379,15 @@ mod tests {
 
     /// A bank restarts 1 s before the deadline, and its first two coordinators are silent.
     #[tokio::test(start_paused = true)]
-    #[should_panic(
-        expected = "known issue: a restarted bank calls its third coordinator after 1.4"
-    )]
-    async fn known_issue_first_poll_reaches_the_last_of_three_coordinators_in_time() {
-        let (schedule, start) = (Schedule::IMMEDIATE, tokio::time::Instant::now());
+    async fn first_poll_reaches_the_last_of_three_coordinators_in_time() {
+        let (schedule, start) = (Schedule::FIRST_CALL, tokio::time::Instant::now());
         for position in 1..3 {
             wait_for_turn(position, 3, schedule, Duration::ZERO).await;
         }
         let delay = start.elapsed();
         assert!(
             delay < Duration::from_secs(1),
-            "known issue: a restarted bank calls its third coordinator after {delay:?}"
+            "a restarted bank calls its third coordinator after {delay:?}"
         );
     }
 }

@@ -75,7 +75,7 @@ impl Session {
                 let min_round = min_round.max(self.get_ended_round() + 1);
                 // A long poll is hedged only after its wait, and a new session may be close to a deadline.
                 let schedule = match pending_count == 0 && self.0.deadline.lock().is_none() {
-                    true => Schedule::IMMEDIATE,
+                    true => Schedule::FIRST_CALL,
                     false => Schedule::for_poll(SHORT_POLL, pending_count),
                 };
                 let info = self.poll_round(min_round, schedule).await?;
