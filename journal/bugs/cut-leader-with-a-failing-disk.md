@@ -15,3 +15,5 @@ so nobody could be elected.
 **Test.** `cut_links::leader_with_a_cut_link_resigns_*`. The false pre-vote is a race, which showed in the tester's script but not in one run of this test without the fix.
 
 **Cost.** While a member is down, a single disk error on the leader causes an election.
+
+**Replaced.** [Relays](partial-links-elect-no-leader.md) bypass the cut link, and these rules of resignation are deleted. The tests are now `cut_links::round_ends_with_a_cut_link_*`.

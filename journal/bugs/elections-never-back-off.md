@@ -10,3 +10,5 @@ comes from the log store, since Raft's core is blocked during the write and publ
 **Test.** `impaired_nodes::leader_is_replaced_within_a_few_terms_*`.
 
 **Cost.** A repeated split vote is retried later.
+
+**Replaced.** The backoff is now a part of the [one election timer](../raft-timers.md).

@@ -26,3 +26,5 @@ A model tester showed that rounds still stopped for good if both directions were
 **Rejected.** Resigning whenever the quorum is missing: a leader would do so every 6 s of any outage of the majority. Counting every voter that a follower reaches: one with an empty disk answers polls too.
 
 **Test.** `cut_links::leader_without_a_quorum_resigns_if_a_follower_reaches_a_majority`, `cut_links::leader_that_has_a_link_to_only_one_follower_resigns`.
+
+**Replaced.** [Relays](partial-links-elect-no-leader.md) bypass the cut link, and these rules of resignation are deleted. The tests are now `cut_links::rounds_end_*`.

@@ -35,7 +35,7 @@ Requests for folds carry no order, so a delayed one cancels its successor on tha
 
 ## Open
 
-Full links still cause elections, 9 to 12 per round at 6 Mbit/s. Each new leader has the submissions verified again, and starts the fold again. So a round ends only once a term outlasts a fold, and nothing guarantees that.
+Full links caused 9 to 12 elections per round at 6 Mbit/s. The lease now [follows the measured delays](../raft-timers.md), but a leader that measures as slow still resigns: once in a run of `workloads/thin_links.toml`. Each new leader has the submissions verified again, and starts the fold again. So a round ends only once a term outlasts a fold, and nothing guarantees that.
 
 A leader could decline to resign during a slow fold, but one whose own link makes the folds time out would then stay. Continuing a fold under a new leader would need the same holders and bodies. Neither was tried.
 

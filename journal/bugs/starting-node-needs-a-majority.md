@@ -5,9 +5,10 @@ Found by a reading of the journal. A node that started sent no heartbeat until a
 **Cause.** That rule keeps it from following an evicted coordinator.
 
 **Fix.** After 0.5 s, two answers suffice if they name no unconfirmed revocation. A plain timeout was rejected: after a power loss, the evicted coordinator can be the
-first one up. For the same reason a dedicated node that reaches only the leader still waits, and costs what a dead one does.
-Storing the known revocations would not help, since the eviction can happen while the node is down. A fix needs a fresh statement that a second member signs and the leader relays.
+first one up.
+Storing the known revocations would not help, since the eviction can happen while the node is down. A node that reaches only the leader asks a second member
+[through it](partial-links-elect-no-leader.md), in a TLS session that the leader cannot forge.
 
-**Test.** `cut_links::node_that_starts_needs_only_*`. `known_issue_node_that_starts_needs_only_the_leader` shows the rest.
+**Test.** `cut_links::node_that_starts_needs_only_*`.
 
 **Cost.** A node that reaches only an evicted liar and a member that missed the eviction follows the liar, as a running node would.

@@ -10,3 +10,5 @@ never changed and no round ended.
 **Test.** `cut_links::leader_resigns_if_no_majority_has_both_directions_to_it`, which timed out before the fix.
 
 **Cost.** None measured.
+
+**Replaced.** [Relays](partial-links-elect-no-leader.md) bypass the cut link, and these rules of resignation are deleted. The tests are now `cut_links::round_*_has_both_directions_to_the_leader`.

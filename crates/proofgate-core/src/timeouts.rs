@@ -13,7 +13,7 @@ use std::{
 pub use self::{
     calls::*,
     election::ElectionTimer,
-    estimate::{AdaptiveTimeout, Backoff},
+    estimate::{AdaptiveTimeout, Backoff, SteadyDelay},
 };
 use crate::RoundSettings;
 pub use crate::settings::MIN_SILENCE_TIMEOUT;
@@ -165,6 +165,13 @@ impl Timeouts {
         };
         timeouts.assert_relations();
         timeouts
+    }
+
+    /// Returns the least round trip whose `max_tick` is well above `commit_duration`, so that round time runs on
+    /// slow disks as it does between distant sites.
+    pub fn compute_commit_round_trip_ms(commit_duration: Duration) -> u32 {
+        let excess = commit_duration.saturating_sub(Duration::from_millis(500));
+        (excess / 6).min(MAX_ROUND_TRIP).as_millis() as u32
     }
 
     /// Returns the time after which a holder that adds `body_count` masked updates of `sum_length` bytes

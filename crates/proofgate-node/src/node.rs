@@ -10,7 +10,7 @@ use proofgate_proto::{
     bank::{GetRevocation, SignRefusal, SignRevocation},
     load_consortium,
 };
-use proofgate_transport::{Blocklist, Client, Code, Identity, Peer, Router, Rpc, Status};
+use proofgate_transport::{Blocklist, Client, Code, Identity, Peer, Relays, Router, Rpc, Status};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -35,6 +35,7 @@ pub(crate) struct Node {
     pub client: Client,
     /// Fetches folds and mask sums on connections of its own, so that no heartbeat, signature or key waits behind them.
     pub sum_client: Client,
+    pub relays: Relays,
     pub monitor: Arc<Monitor>,
 }
 
@@ -50,12 +51,22 @@ impl Node {
             config.identity_directory.display(),
             role.as_str()
         );
+        let monitor = Arc::new(Monitor::new(&identity));
+        let alarms = monitor.clone();
+        let relays = Relays::new(&identity, config.proxy.as_ref(), move |callee, path| {
+            let relays = Vec::from_iter(path.iter().map(|relay| relay.principal.to_string()));
+            let message = format!(
+                "{callee} is reachable only through {}",
+                relays.join(" and ")
+            );
+            alarms.raise_alarm("link_cut", message);
+        });
         let revoked_coordinators = Blocklist::default();
         let [client, sum_client] = [(); 2].map(|()| {
             Client::new(&identity, config.proxy.as_ref())
                 .with_blocklist(revoked_coordinators.clone())
+                .with_relays(&relays)
         });
-        let monitor = Arc::new(Monitor::new(&identity));
         Ok(Arc::new(Self {
             config,
             consortium,
@@ -65,6 +76,7 @@ impl Node {
             revoked_coordinators,
             client,
             sum_client,
+            relays,
             monitor,
         }))
     }
@@ -139,7 +151,10 @@ impl Tasks {
             _ => authorize(peer),
         });
         let monitor = node.monitor.clone();
-        let router = crate::link_probe::add_routes(router);
+        let mut router = crate::link_probe::add_routes(router);
+        if node.principal.role == Role::Coordinator {
+            router = router.relay_connections(&node.relays);
+        }
         let router = router.observe_decode_errors(move |peer, status| {
             if !matches!(peer.principal.role, Role::Bank | Role::Operator) {
                 monitor.report_unreadable_message(peer.principal, status.message());

@@ -19,7 +19,6 @@ use proofgate_core::{
 use proofgate_proof::{MaskClaim, Projection};
 use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
 
-pub use crate::coordinator::{RelayCall, RelayedRequest, RelayedResponse};
 pub use crate::history::{ObservationVersion, RecordUpdate, RecordVersion, SyncHistory};
 pub use crate::raft::{CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote, WriteClaim};
 pub use crate::sums::{FoldJob, ReduceRange, StoreFold, SumRange};
@@ -57,7 +56,6 @@ define_rpcs! {
     HasSignedModel -> bool, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     EncryptMaskSum -> Bytes, [Coordinator], SMALL_MESSAGE_BYTES, 2 * MIB;
     ReleaseMaskSum -> ReleaseKey, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
-    RelayCall -> RelayedResponse, [Coordinator], SMALL_MESSAGE_BYTES, 2 * MIB;
     StoreBlob -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetRestartOrder -> Option<Signed<RestartOrder>>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetRestart -> Option<Restart>, [Coordinator], SMALL_MESSAGE_BYTES, proofgate_proto::operator::MAX_STATE_BYTES;

@@ -21,7 +21,7 @@ use tokio::{runtime::Handle, sync::oneshot, time::Instant};
 use tonic::{Code, Status};
 
 use crate::{
-    ConnectionDiagnosis, ConnectionFailure, Download, Endpoint, Identity, Proxy, Rpc,
+    ConnectionDiagnosis, ConnectionFailure, Download, Endpoint, Identity, Proxy, Relays, Rpc,
     connector::{Connection, open_connection},
     diagnosis::diagnose_connection,
     dial::{BoxError, DialOptions, find_root_cause},
@@ -91,6 +91,7 @@ pub struct Client {
     connections: Arc<Mutex<HashMap<Endpoint, SharedConnection>>>,
     traffic: Arc<Traffic>,
     blocklist: Blocklist,
+    relays: Option<Relays>,
     /// The runtime of a node's connections, so that one opened for a bank's request is not tied to the banks' runtime.
     node_runtime: Option<Handle>,
 }
@@ -107,14 +108,11 @@ impl Client {
         Self {
             node_runtime: Handle::try_current().ok().filter(|_| is_node),
             identity: identity.clone(),
-            dial_options: DialOptions {
-                proxy_rule: Arc::new(proxy_rule),
-                source_address: None,
-                round_trip: Arc::default(),
-            },
+            dial_options: DialOptions::new(proxy_rule),
             connections: Arc::default(),
             traffic: Arc::default(),
             blocklist: Blocklist::default(),
+            relays: None,
         }
     }
 
@@ -127,6 +125,12 @@ impl Client {
     /// Makes each call to a peer in `blocklist` fail as if the peer were down.
     pub fn with_blocklist(mut self, blocklist: Blocklist) -> Self {
         self.blocklist = blocklist;
+        self
+    }
+
+    /// Reaches coordinators through `relays` while the direct links to them are cut.
+    pub fn with_relays(mut self, relays: &Relays) -> Self {
+        self.relays = Some(relays.clone());
         self
     }
 
@@ -254,11 +258,6 @@ impl Client {
         Some(*self.find_connection(endpoint)?.min_round_trip.lock())
     }
 
-    /// Returns whether the connection to `endpoint` has received a byte within `duration`.
-    pub fn has_received_within(&self, endpoint: &Endpoint, duration: Duration) -> bool {
-        (self.find_connection(endpoint)).is_some_and(|it| it.activity.get_silence() < duration)
-    }
-
     pub(crate) fn find_connection(&self, endpoint: &Endpoint) -> Option<Arc<Connection>> {
         self.connections.lock().get(endpoint)?.peek()?.clone().ok()
     }
@@ -341,10 +340,21 @@ impl Client {
 
     pub(crate) fn get_or_open_connection(&self, endpoint: &Endpoint) -> SharedConnection {
         let mut connections = self.connections.lock();
+        let is_detour = |connection: &Connection| {
+            connection.is_relayed
+                && self
+                    .relays
+                    .as_ref()
+                    .is_some_and(|it| it.is_direct(endpoint))
+        };
         if let Some(shared) = connections.get(endpoint) {
             match shared.peek() {
                 None => return shared.clone(),
-                Some(Ok(connection)) if !connection.activity.is_retired() => return shared.clone(),
+                Some(Ok(connection))
+                    if !connection.activity.is_retired() && !is_detour(connection) =>
+                {
+                    return shared.clone();
+                }
                 Some(_) => {}
             }
         }
@@ -353,11 +363,13 @@ impl Client {
             self.dial_options.clone(),
             endpoint.clone(),
         );
-        let traffic = self.traffic.clone();
+        let (traffic, relays) = (self.traffic.clone(), self.relays.clone());
         let attempt = async move {
-            let connection = open_connection(&identity, &options, &target, &traffic);
-            let describe = |error: BoxError| ConnectError::Failed(error.into());
-            connection.map_ok(Arc::new).await.map_err(describe)
+            let result = match relays {
+                Some(relays) => Box::pin(relays.open_connection(&options, &target, &traffic)).await,
+                None => open_connection(&identity, &options, (&[], &target), &traffic).await,
+            };
+            (result.map(Arc::new)).map_err(|error: BoxError| ConnectError::Failed(error.into()))
         };
         // The attempt completes even if every caller times out first.
         let runtime = self.node_runtime.clone().unwrap_or_else(Handle::current);

@@ -19,7 +19,8 @@ use crate::{
     keepalive::{Activity, Traffic},
     pki::format_dns_name,
     profile::{MAX_RESPONSE_FRAME_BYTES, RESPONSE_WINDOW, get_profile},
-    socket::configure_socket,
+    relay::open_tunnel,
+    socket::{configure_socket, tune_socket},
     wire::{MAX_HEADER_BYTES, Message},
 };
 
@@ -37,12 +38,14 @@ pub(crate) struct Connection {
     /// The least of `round_trip` and the durations of the calls, which a busy moment does not inflate.
     pub min_round_trip: Mutex<Duration>,
     pub task: AbortHandle,
+    pub is_relayed: bool,
 }
 
+/// Connects to `endpoint`, through each of `relays` in turn.
 pub(crate) async fn open_connection(
     identity: &Identity,
     options: &DialOptions,
-    endpoint: &Endpoint,
+    (relays, endpoint): (&[Endpoint], &Endpoint),
     traffic: &Arc<Traffic>,
 ) -> Result<Connection, BoxError> {
     let profile = get_profile(identity.get_principal().role);
@@ -51,8 +54,18 @@ pub(crate) async fn open_connection(
     let credentials = identity.refresh_credentials();
     let connector = TlsConnector::from(credentials.client_config.clone());
     let (connector, dns_name) = (&connector, &dns_name);
-    let handshake = |socket| async move {
+    let (hops, config) = (
+        &Vec::from_iter(relays.iter().chain([endpoint])),
+        &*credentials.client_config,
+    );
+    let handshake_timeout = profile.handshake_timeout * hops.len() as u32;
+    let handshake = |mut socket| async move {
         let connect = async {
+            for index in 0..relays.len() {
+                tune_socket(&socket)?;
+                socket =
+                    Box::pin(open_tunnel(config, socket, [hops[index], hops[index + 1]])).await?;
+            }
             let start = Instant::now();
             let server_name = dns_name.clone().try_into()?;
             let mut stream = connector
@@ -70,11 +83,11 @@ pub(crate) async fn open_connection(
             }
             Ok::<_, BoxError>((stream, start.elapsed() / HANDSHAKE_ROUND_TRIP_COUNT))
         };
-        timeout(profile.handshake_timeout, connect)
+        timeout(handshake_timeout, connect)
             .await
-            .map_err(|_| format!("no TLS handshake within {:?}", profile.handshake_timeout))?
+            .map_err(|_| format!("no TLS handshake within {handshake_timeout:?}"))?
     };
-    let route = options.resolve_route(&endpoint.address).await?;
+    let route = options.resolve_route(&hops[0].address).await?;
     let (stream, round_trip) =
         (route.connect(handshake).await).map_err(|status| status.message().to_owned())?;
     let round_trip = round_trip.min(MAX_CLIENT_ROUND_TRIP);
@@ -113,5 +126,6 @@ pub(crate) async fn open_connection(
         round_trip,
         min_round_trip: Mutex::new(round_trip),
         task: task.abort_handle(),
+        is_relayed: !relays.is_empty(),
     })
 }

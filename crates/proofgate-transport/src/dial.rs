@@ -12,7 +12,7 @@ use futures::future::select_all;
 use http::{Uri, uri::Authority};
 use hyper_util::client::legacy::connect::{HttpConnector, proxy::Tunnel};
 use parking_lot::Mutex;
-use proofgate_core::timeouts::DIAL_INTERVAL;
+use proofgate_core::timeouts::{Backoff, DIAL_INTERVAL};
 use tokio::{
     net::{TcpStream, lookup_host},
     time::{sleep, timeout},
@@ -58,6 +58,14 @@ pub(crate) struct Route<'a> {
 }
 
 impl DialOptions {
+    pub fn new(proxy_rule: ProxyRule) -> Self {
+        Self {
+            proxy_rule: Arc::new(proxy_rule),
+            source_address: None,
+            round_trip: Arc::default(),
+        }
+    }
+
     pub async fn resolve_route(&self, address: &str) -> Result<Route<'_>, BoxError> {
         let target = parse_target(address)?;
         let proxy = (self.proxy_rule.select_proxy(&target))
@@ -85,13 +93,15 @@ impl Route<'_> {
         let attempt = async |address| {
             let socket = self.dial_repeatedly(address).await?;
             let successor = async {
-                let mut stall_timeout = HANDSHAKE_STALL_TIMEOUT + 2 * self.round_trip;
-                sleep(stall_timeout).await;
+                let backoff =
+                    Backoff::new(HANDSHAKE_STALL_TIMEOUT + 2 * self.round_trip, Duration::MAX);
+                sleep(backoff.compute_delay(0)).await;
+                let mut stall_count = 0;
                 loop {
                     let socket = self.dial_repeatedly(address).await?;
-                    match timeout(stall_timeout, handshake(socket)).await {
+                    match timeout(backoff.compute_delay(stall_count), handshake(socket)).await {
                         Ok(result) => return Ok::<_, Status>(result),
-                        Err(_) => stall_timeout *= 2,
+                        Err(_) => stall_count += 1,
                     }
                 }
             };
@@ -169,11 +179,7 @@ mod tests {
     use super::*;
 
     fn create_options() -> DialOptions {
-        DialOptions {
-            proxy_rule: Arc::new(ProxyRule::Configured(None)),
-            source_address: None,
-            round_trip: Arc::default(),
-        }
+        DialOptions::new(ProxyRule::Configured(None))
     }
 
     #[tokio::test]

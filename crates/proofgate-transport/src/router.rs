@@ -16,7 +16,7 @@ use proofgate_core::Role;
 use tonic::Status;
 
 use crate::{
-    ChunkReader, DownloadChunks, Peer, Rpc,
+    ChunkReader, DownloadChunks, Peer, Relays, Rpc,
     inbox::{Inbox, InboxWriter},
     limits::MemoryCharge,
     profile::get_profile,
@@ -62,6 +62,7 @@ pub struct Router {
     /// Why the procedures without a route are unavailable, if that is temporary.
     pub(crate) suspension: Option<&'static str>,
     hooks: Arc<Hooks>,
+    pub(crate) relays: Option<Relays>,
     pub(crate) bank_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
     pub(crate) handshake_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
 }
@@ -75,6 +76,12 @@ impl Router {
     /// Makes every procedure without a route answer "retry", with `cause`.
     pub fn suspend_other_routes(mut self, cause: &'static str) -> Self {
         self.suspension = Some(cause);
+        self
+    }
+
+    /// Connects authorized nodes to the coordinators of `relays`, at their request.
+    pub fn relay_connections(mut self, relays: &Relays) -> Self {
+        self.relays = Some(relays.clone());
         self
     }
 

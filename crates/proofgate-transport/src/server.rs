@@ -16,7 +16,7 @@ use tokio::{
     runtime::Handle,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
-    time::{Instant, sleep, timeout, timeout_at},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
 use tonic::Status;
@@ -34,7 +34,7 @@ use crate::{
     router::Route,
     runtimes::{RuntimeGuard, Runtimes},
     socket::configure_socket,
-    wire::{MAX_HEADER_BYTES, Message, MessageReader},
+    wire::{MAX_HEADER_BYTES, Message, MessageReader, RELAY_PROTOCOL},
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -46,8 +46,8 @@ const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A full table of handshakes is saturated if at most this fraction succeeds per `ACCEPT_RETRY_INTERVAL`. Free
 /// slots are no sign of progress, since a client can close its own sockets.
 const MIN_SUCCESS_DIVISOR: usize = 100;
-/// The pause of a bank's connection after a refusal, which bounds the cost of a resend loop.
-const REFUSAL_PAUSE: Duration = Duration::from_millis(5);
+/// The least time between two refusals on a bank's connection, which bounds the cost of a resend loop.
+const MIN_REFUSAL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_NODE_STREAMS: u32 = 65_536;
 
 /// Decides whether a peer may call the procedure at a path. It runs for every request, and again for its responses.
@@ -74,6 +74,12 @@ struct Session {
     bank: Option<Arc<BankUsage>>,
     activity: Arc<Activity>,
     pacer: Option<Arc<Pacer>>,
+}
+
+/// What a peer has opened with its handshake.
+enum Accepted {
+    Session(Box<Session>),
+    Tunnel(Peer, Box<TlsStream<MonitoredStream>>),
 }
 
 /// Serves `router` on `listener`. The future never completes, and dropping it closes every connection.
@@ -165,22 +171,29 @@ impl Server {
             {}
         };
         // Boxed, so that an established connection does not retain the state of its handshake.
-        let session = tokio::select! {
+        let accepted = tokio::select! {
             biased;
-            session = Box::pin(self.open_session(socket)) => session,
+            accepted = Box::pin(self.open_session(socket)) => accepted,
             () = expired => Err("the handshake timed out".into()),
         };
-        let mut session = match session {
-            Ok(session) => session,
+        let accepted = match accepted {
+            Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%address, %error, "connection refused"),
         };
         self.handshake_counts.record_success(address.ip());
-        let runtime = self.get_runtime(session.peer).clone();
+        let peer = match &accepted {
+            Accepted::Session(session) => session.peer,
+            Accepted::Tunnel(peer, _) => *peer,
+        };
+        let runtime = self.get_runtime(peer).clone();
         let serve = async move {
             // Until this task runs, the socket is not in the connection table.
             drop(handshake_permit);
-            let reason = self.serve_session(&mut session).await;
-            tracing::debug!(peer = %session.peer.principal, %reason, "connection closed");
+            let reason = match accepted {
+                Accepted::Session(mut session) => self.serve_session(&mut session).await,
+                Accepted::Tunnel(_, stream) => Box::pin(self.serve_tunnel(peer, *stream)).await,
+            };
+            tracing::debug!(peer = %peer.principal, %reason, "connection closed");
         };
         // The set cancels the session when the runtime of handshakes ends.
         let mut task = JoinSet::new();
@@ -195,7 +208,7 @@ impl Server {
         }
     }
 
-    async fn open_session(&self, socket: TcpStream) -> Result<Box<Session>, BoxError> {
+    async fn open_session(&self, socket: TcpStream) -> Result<Accepted, BoxError> {
         let is_remote = !socket.peer_addr()?.ip().to_canonical().is_loopback();
         let mut stream = configure_socket(socket, Arc::default())?;
         stream.move_to_runtime(&self.runtimes.handshakes)?;
@@ -213,6 +226,9 @@ impl Server {
             expiring_peers.record_connection(peer.principal, expiry);
         }
         stream.get_mut().0.move_to_runtime(self.get_runtime(peer))?;
+        if stream.get_ref().1.alpn_protocol() == Some(RELAY_PROTOCOL.as_bytes()) {
+            return Ok(Accepted::Tunnel(peer, Box::new(stream)));
+        }
         let bank = (peer.principal.role == Role::Bank).then(|| self.banks.get_usage(peer));
         let pacer = (bank.is_some() && is_remote).then(|| self.pacer.clone());
         stream.get_mut().0.traffic_reporter = pacer.clone().map(TrafficReporter::new);
@@ -234,7 +250,7 @@ impl Server {
                 .max_pending_accept_reset_streams(MAX_NODE_STREAMS as usize)
                 .max_local_error_reset_streams(None),
         };
-        Ok(Box::new(Session {
+        Ok(Accepted::Session(Box::new(Session {
             connection: builder.handshake(stream).await?,
             peer,
             certificate_expiry: expiry.get_earliest(),
@@ -242,7 +258,19 @@ impl Server {
             bank,
             activity,
             pacer,
-        }))
+        })))
+    }
+
+    /// Relays the connection of a node, and returns the reason to close it.
+    async fn serve_tunnel(&self, peer: Peer, stream: TlsStream<MonitoredStream>) -> BoxError {
+        let is_node = !matches!(peer.principal.role, Role::Bank | Role::Operator);
+        let Some(relays) = self.router.relays.as_ref().filter(|_| is_node) else {
+            return "only coordinators relay, and only for nodes".into();
+        };
+        if let Err(status) = (self.authorizer)(&peer, RELAY_PROTOCOL) {
+            return status.into();
+        }
+        (relays.serve_tunnel(stream).await.err()).unwrap_or_else(|| "closed by the peer".into())
     }
 
     /// Serves requests, and returns the reason to close the connection.
@@ -268,6 +296,7 @@ impl Server {
     }
 
     async fn accept_requests(&self, session: &mut Session) -> BoxError {
+        let mut next_refusal_at = Instant::now();
         loop {
             let (request, mut responder) = match session.connection.accept().await {
                 Some(Ok((request, headers))) => (
@@ -296,9 +325,11 @@ impl Server {
                 Err(status) => {
                     responder.send_error(status);
                     drop(request);
-                    if session.bank.is_some() {
-                        sleep(REFUSAL_PAUSE).await;
+                    // The pause stops the whole connection, so a single refusal must cost an upload nothing.
+                    if session.bank.is_some() && Instant::now() < next_refusal_at {
+                        sleep_until(next_refusal_at).await;
                     }
+                    next_refusal_at = Instant::now() + MIN_REFUSAL_INTERVAL;
                 }
             }
         }

@@ -10,6 +10,8 @@ use tonic::Status;
 
 use crate::{Rpc, inbox::Inbox};
 
+/// The ALPN name of a request to relay a connection, and the path under which it is authorized.
+pub(crate) const RELAY_PROTOCOL: &str = "proofgate-relay";
 pub(crate) const CONTENT_TYPE: HeaderValue = HeaderValue::from_static("application/grpc+proto");
 /// The version of the protocol that this release implements, and the minimum for a bank or an operator.
 pub const PROTOCOL_VERSION: u32 = 4;

@@ -52,6 +52,27 @@ impl AdaptiveTimeout {
     }
 }
 
+/// The shorter of the latest two operations that did not overlap, which one outage cannot both delay.
+#[derive(Clone, Debug, Default)]
+pub struct SteadyDelay {
+    delays: [Duration; 2],
+    latest_end: Option<Instant>,
+}
+
+impl SteadyDelay {
+    /// Records an operation that ran from `start` to `end`.
+    pub fn record_operation(&mut self, start: Instant, end: Instant) {
+        if self.latest_end <= Some(start) {
+            (self.delays, self.latest_end) = ([self.delays[1], end - start], Some(end));
+        }
+    }
+
+    /// Returns the delay, or zero before two operations.
+    pub fn get_delay(&self) -> Duration {
+        self.delays[0].min(self.delays[1])
+    }
+}
+
 /// A delay that doubles with each failure.
 #[derive(Clone, Copy, Debug)]
 pub struct Backoff {
@@ -107,6 +128,15 @@ mod tests {
         }
         (0..9).for_each(|_| timeout.record_delay(Duration::MAX, start));
         assert_eq!(timeout.get_timeout(start), SECOND * 16);
+    }
+
+    #[test]
+    fn steady_delay_ignores_one_outage() {
+        let (mut delay, origin) = (SteadyDelay::default(), Instant::now());
+        for (start, end, expected) in [(0, 1, 0), (1, 9, 1), (2, 9, 1), (9, 13, 4), (13, 14, 1)] {
+            delay.record_operation(origin + SECOND * start, origin + SECOND * end);
+            assert_eq!(delay.get_delay(), SECOND * expected);
+        }
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use proofgate_core::Principal;
+use proofgate_core::{Principal, timeouts::Backoff};
 use proofgate_transport::{Code, Endpoint};
 use tokio::time::Instant;
 
@@ -129,7 +129,8 @@ impl<'s> Schedule<'s> {
     /// Returns whether another attempt should start.
     pub fn request_probe(&mut self, remaining_bytes: usize, now: Instant) -> bool {
         self.is_probe_due = self.primary.is_none_or(|(_, pace)| {
-            let wait = pace.wait * (1 << self.unanswered_probe_count.saturating_sub(1).min(5));
+            let wait = Backoff::new(pace.wait, pace.wait * 32)
+                .compute_delay(self.unanswered_probe_count.saturating_sub(1));
             now >= self.last_probe_at + wait
                 && (pace.is_silent(now)
                     || (now >= self.pause_end && pace.is_slow(remaining_bytes, now)))

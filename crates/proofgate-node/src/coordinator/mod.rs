@@ -54,7 +54,7 @@ use self::{
     delivery::BankDelivery,
     distributor::ResultDistributor,
     exchange::OwnSignatures,
-    finalizer::{CallRelay, Components, FinalizerDriver},
+    finalizer::{Components, FinalizerDriver},
     folds::FoldStore,
     header_queue::HeaderQueue,
     intake::Intake,
@@ -70,11 +70,7 @@ use self::{
     signing::{LocalSigner, StoredSigner},
     status::StatusReporter,
 };
-pub use self::{
-    eviction::suspend_coordinator,
-    finalizer::{RelayCall, RelayedRequest, RelayedResponse},
-    signing::create_wrapping_key,
-};
+pub use self::{eviction::suspend_coordinator, signing::create_wrapping_key};
 use crate::{
     NodeConfig,
     history::History,
@@ -361,8 +357,6 @@ fn create_finalizer(
 /// Starts the tasks of `finalizer` and of its components, and adds their routes.
 fn start_finalizer(router: Router, finalizer: FinalizerDriver, tasks: &mut Tasks) -> Router {
     let Components {
-        node,
-        replica,
         signatures,
         blobs,
         folds,
@@ -374,12 +368,7 @@ fn start_finalizer(router: Router, finalizer: FinalizerDriver, tasks: &mut Tasks
     tasks.spawn(folds.clone().delete_superseded());
     tasks.spawn(mask_sums.clone().sum_rounds());
     tasks.spawn(distributor.clone().push_certificates());
-    let relay = Arc::new(CallRelay {
-        node: node.clone(),
-        applied: replica.applied.clone(),
-    });
     let router = (signatures.add_routes(router))
-        .route(&relay, CallRelay::handle_call)
         .route(blobs, BlobStore::handle_store)
         .route(folds, FoldStore::handle_store)
         .route(mask_sums, MaskSums::encrypt_sum)

@@ -12,8 +12,7 @@ use proofgate_core::{
     Committee, CoordinatorId, Principal,
     retention::{REQUIRED_WITNESS_COUNT, Retention},
     timeouts::{
-        COORDINATOR_POLL_INTERVAL, HEARTBEAT_TIMEOUT, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT,
-        PROBE_TIMEOUT, RETRY_DELAY,
+        COORDINATOR_POLL_INTERVAL, HEARTBEAT_TIMEOUT, NODE_LOST_TIMEOUT, PROBE_TIMEOUT, RETRY_DELAY,
     },
 };
 use proofgate_proto::get_endpoint;
@@ -39,27 +38,6 @@ impl LeaderConnection {
         self.raft_ids.lock().get(&member).copied()
     }
 
-    /// Returns the time for which `member` has answered none of this node's polls.
-    pub fn get_silence(&self, member: CoordinatorId) -> Duration {
-        self.delays.get_silence(member)
-    }
-
-    /// Returns once `member` does not answer this node's polls, although it works with another coordinator that leads.
-    pub async fn wait_for_cut_link(&self, member: CoordinatorId) {
-        let is_cut = || {
-            let state = self.get_state();
-            let is_leader = |node| state.view.leader == Some(node);
-            self.delays.get_silence(member) >= NODE_DOWN_TIMEOUT
-                && state.is_fresh()
-                && state.view.is_voting(member.into())
-                && !is_leader(member.into())
-                && !is_leader(self.node.principal)
-        };
-        while !is_cut() {
-            sleep(COORDINATOR_POLL_INTERVAL).await;
-        }
-    }
-
     /// Learns which rounds have ended while the start of a coordinator is delayed. Its new log may be waiting for
     /// the space of their bodies.
     pub async fn watch_retention_during_start(&self) -> Infallible {
@@ -70,6 +48,7 @@ impl LeaderConnection {
     pub(super) async fn watch_committee(&self) -> Infallible {
         loop {
             let start = Instant::now();
+            self.node.relays.set_coordinators(self.list_coordinators());
             self.poll_committee().await;
             // The polls also measure each coordinator's delay, which matters only under load.
             // One late answer must not count for a whole quiet interval.

@@ -49,16 +49,6 @@ impl DelayMeter {
         })
     }
 
-    /// Returns the time for which `coordinator` has answered no call.
-    pub fn get_silence(&self, coordinator: CoordinatorId) -> Duration {
-        let pending_since = self
-            .0
-            .lock()
-            .get(&coordinator)
-            .and_then(|it| it.pending_since);
-        pending_since.map_or(Duration::ZERO, |since| since.elapsed())
-    }
-
     /// Lists the delays in milliseconds.
     pub fn list_delays(&self) -> Vec<(CoordinatorId, u32)> {
         let get_delay = |(&coordinator, samples): (_, &Samples)| {

@@ -1,13 +1,20 @@
 //! Proposals and linearizable reads, which run on the leader whichever coordinator starts them.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use openraft::{
     Instant as _, ReadPolicy,
     async_runtime::WatchReceiver,
     errors::{ClientWriteError, LinearizableReadError, RaftError},
 };
-use proofgate_core::{state::Command, timeouts::LEADER_TIMEOUT};
+use parking_lot::Mutex;
+use proofgate_core::{
+    state::Command,
+    timeouts::{LEADER_TIMEOUT, SteadyDelay},
+};
 use proofgate_transport::{Client, Endpoint, Rpc, Status};
 use tokio::time::timeout;
 
@@ -24,6 +31,7 @@ pub(super) struct Forwarder {
     pub client: Client,
     pub applied: Arc<AppliedState>,
     pub timer: SharedElectionTimer,
+    pub commit_durations: Mutex<SteadyDelay>,
 }
 
 impl Forwarder {
@@ -92,11 +100,12 @@ impl Forwarder {
     /// Commits `commands` as one entry, and returns its log index.
     pub async fn commit_as_leader(&self, commands: Vec<Command>) -> Result<u64, Status> {
         self.wait_for_quorum().await?;
-        let raft = self.raft.clone();
+        let (raft, start) = (self.raft.clone(), Instant::now());
         let write = async move { raft.client_write(CommandBatch::Current(commands)).await };
         let response = (self.applied.commit_timer.measure_wait(write).await)
             .ok_or_else(|| to_retry("no majority stored the log entry in time"))?
             .map_err(describe_write_error)?;
+        (self.commit_durations.lock()).record_operation(start, Instant::now());
         Ok(response.log_id.index)
     }
 

@@ -71,7 +71,8 @@ impl Replica {
             // A revoked voter learns of its revocation from the log. An evicted coordinator is no voter.
             append_client: node.client.clone().with_blocklist(Default::default()),
             snapshot_client: node.sum_client.clone().with_blocklist(Default::default()),
-            control_client: Client::new(&node.identity, node.config.proxy.as_ref()),
+            control_client: Client::new(&node.identity, node.config.proxy.as_ref())
+                .with_relays(&node.relays),
             claims: claims.clone(),
             timer: SharedElectionTimer::new(node.config.election_timeout),
             control_timeout: Duration::from_millis(config.election_timeout_max),
@@ -102,6 +103,7 @@ impl Replica {
             client: node.client.clone(),
             applied: applied.clone(),
             timer: network.timer.clone(),
+            commit_durations: Default::default(),
         });
         let (read_forwarder, write_forwarder) = (forwarder.clone(), forwarder.clone());
         let acceptances = Arc::<parking_lot::Mutex<_>>::default();
@@ -219,6 +221,11 @@ impl Replica {
     /// Returns the timeout of a call that waits for writes to the coordinators' disks.
     pub fn get_commit_timeout(&self) -> Duration {
         self.applied.commit_timer.get_timeout()
+    }
+
+    /// Returns the time that this leader's commits take at present.
+    pub fn get_commit_duration(&self) -> Duration {
+        self.forwarder.commit_durations.lock().get_delay()
     }
 
     pub fn get_raft_id(&self) -> u64 {

@@ -198,6 +198,7 @@ mod tests {
             incarnation: 0,
             revoked_coordinators: Blocklist::default(),
             client: Client::new(&identity, None),
+            relays: proofgate_transport::Relays::new(&identity, None, |_, _| {}),
             sum_client: Client::new(&identity, None).with_blocklist(blocklist),
             monitor: Arc::new(Monitor::new(&identity)),
             identity,

@@ -11,3 +11,4 @@ mod messages;
 mod pki;
 mod proxy;
 mod recovery;
+mod relay;

@@ -43,11 +43,11 @@ async fn leader_that_nobody_can_call_resigns() {
 }
 
 define_tests! {
-    leader_resigns_if_no_majority_has_both_directions_to_it: cut_both_directions(4);
-    leader_of_three_resigns_if_no_follower_has_both_directions_to_it: cut_both_directions(3);
-    resigned_leader_elects_the_successor_that_needs_its_vote: cut_link_with_one_down(Caller::Follower);
-    leader_without_a_quorum_resigns_if_a_majority_calls_it: cut_link_with_one_down(Caller::Leader);
-    leader_without_a_quorum_resigns_if_a_follower_reaches_a_majority: cut_link_with_one_down(Caller::Both);
+    round_ends_although_no_majority_has_both_directions_to_the_leader: cut_both_directions(4);
+    round_of_three_ends_although_no_follower_has_both_directions_to_the_leader: cut_both_directions(3);
+    rounds_end_with_one_down_and_a_follower_that_cannot_call_the_leader: cut_link_with_one_down(Caller::Follower);
+    rounds_end_with_one_down_and_a_follower_that_the_leader_cannot_call: cut_link_with_one_down(Caller::Leader);
+    rounds_end_with_one_down_and_a_link_of_the_leader_cut_both_ways: cut_link_with_one_down(Caller::Both);
 }
 
 /// Raft has one majority and the heartbeats have another, and a fold needs one with both directions.
@@ -59,18 +59,18 @@ async fn cut_both_directions(coordinator_count: u32) {
     };
     block_calls(&cluster, &[leader], &[first]);
     block_calls(&cluster, &[second], &[leader]);
-    let is_replaced = async || (cluster.nodes.find_leader().await).is_some_and(|it| it != leader);
-    wait_until("another leader", is_replaced).await;
+    cluster.wait_for_alarm("link_cut", Some(leader)).await;
+    cluster.wait_for_alarm("link_cut", Some(second)).await;
     round.submit_all().await;
     round.finish().await;
     cluster.assert_no_exits();
 }
 
 define_tests! {
-    leader_with_a_cut_link_resigns_if_its_disk_hangs: fail_disk_beside_cut_link(0, "log_write", "hang");
-    leader_with_a_cut_link_resigns_if_its_disk_is_full: fail_disk_beside_cut_link(0, "blob_write", "fail");
-    leader_with_a_cut_link_resigns_if_the_disk_of_another_follower_hangs: fail_disk_beside_cut_link(2, "log_write", "hang");
-    leader_with_a_cut_link_resigns_if_the_disk_of_another_follower_is_full: fail_disk_beside_cut_link(2, "blob_write", "fail");
+    round_ends_with_a_cut_link_although_the_disk_of_the_leader_hangs: fail_disk_beside_cut_link(0, "log_write", "hang");
+    round_ends_with_a_cut_link_although_the_disk_of_the_leader_is_full: fail_disk_beside_cut_link(0, "blob_write", "fail");
+    round_ends_with_a_cut_link_although_the_disk_of_another_follower_hangs: fail_disk_beside_cut_link(2, "log_write", "hang");
+    round_ends_with_a_cut_link_although_the_disk_of_another_follower_is_full: fail_disk_beside_cut_link(2, "blob_write", "fail");
 }
 
 /// The leader cannot call one follower, and the disk of the coordinator at `index` fails. The leader has index 0.
@@ -80,13 +80,7 @@ async fn fail_disk_beside_cut_link(index: usize, failpoint: &str, action: &str) 
     let coordinators = cluster.list_leader_first().await;
     let (leader, follower) = (coordinators[0], coordinators[1]);
     block_calls(&cluster, &[leader], &[follower]);
-    // On a starved machine, the leader may resign first for being slow.
-    let is_down = |status: &ClusterStatus| {
-        !is_up(status, follower) || status.leader.is_some_and(|id| leader != id.into())
-    };
-    cluster
-        .wait_for_status(leader, "a down follower", is_down)
-        .await;
+    cluster.wait_for_alarm("link_cut", Some(leader)).await;
     cluster.arm_failpoint(coordinators[index], failpoint, action);
     round.submit_all().await;
     round.finish().await;
@@ -95,7 +89,7 @@ async fn fail_disk_beside_cut_link(index: usize, failpoint: &str, action: &str) 
 
 /// The other two need the vote of the follower whose lease the leader keeps renewing.
 #[tokio::test]
-async fn leader_that_has_a_link_to_only_one_follower_resigns() {
+async fn rounds_end_although_the_leader_has_a_link_to_only_one_follower() {
     let cluster = start_cluster(Setup::new(4, 3)).await;
     let round = cluster.open_round().await;
     round.submit_all().await;
@@ -112,17 +106,9 @@ fn cut_links(cluster: &Cluster, first: &[Principal], second: &[Principal]) {
     block_calls(cluster, second, first);
 }
 
-/// The timeout is twice what the resignation for a cut link takes.
-async fn is_elected(cluster: &Cluster, candidate: Principal) -> bool {
-    let is_leader = async || cluster.nodes.find_leader().await == Some(candidate);
-    let election = wait_until("the election", is_leader);
-    (tokio::time::timeout(Duration::from_secs(15), election).await).is_ok()
-}
-
 /// Only `candidate` reaches a majority, and it lacks the last entry of the dead leader.
 #[tokio::test]
-#[should_panic(expected = "known issue: the only candidate has a shorter log")]
-async fn known_issue_only_coordinator_that_reaches_a_majority_is_elected_with_a_shorter_log() {
+async fn round_ends_although_the_only_coordinator_that_reaches_a_majority_has_a_shorter_log() {
     let cluster = start_cluster(Setup::new(4, 0)).await;
     let [leader, candidate, first, second] = cluster.list_leader_first().await[..] else {
         unreachable!()
@@ -134,32 +120,23 @@ async fn known_issue_only_coordinator_that_reaches_a_majority_is_elected_with_a_
     // Neither may be a leader that could still transfer its log.
     cluster.kill_nodes(&[first, second]);
     cluster.start_nodes(&[candidate, first, second]);
-    assert!(
-        is_elected(&cluster, candidate).await,
-        "known issue: the only candidate has a shorter log"
-    );
+    cluster.run_round().await;
+    cluster.assert_no_exits();
 }
 
 /// The leader reaches only `follower`, which reaches `candidate`, which reaches two more.
 #[tokio::test]
-#[should_panic(expected = "known issue: the leader does not see the majority")]
-async fn known_issue_leader_resigns_for_a_majority_that_is_three_links_away() {
-    // On a loaded machine, the follower's lease can expire by chance. The election must succeed every time.
-    for _ in 0..5 {
-        let cluster = start_cluster(Setup::new(6, 0)).await;
-        let [leader, follower, candidate, first, second, down] =
-            cluster.list_leader_first().await[..]
-        else {
-            unreachable!()
-        };
-        cut_links(&cluster, &[leader], &[candidate]);
-        cut_links(&cluster, &[leader, follower], &[first, second, down]);
-        cluster.kill_nodes(&[down]);
-        assert!(
-            is_elected(&cluster, candidate).await,
-            "known issue: the leader does not see the majority"
-        );
-    }
+async fn round_ends_although_the_majority_is_three_links_away_from_the_leader() {
+    let cluster = start_cluster(Setup::new(6, 0)).await;
+    let [leader, follower, candidate, first, second, down] = cluster.list_leader_first().await[..]
+    else {
+        unreachable!()
+    };
+    cut_links(&cluster, &[leader], &[candidate]);
+    cut_links(&cluster, &[leader, follower], &[first, second, down]);
+    cluster.kill_nodes(&[down]);
+    cluster.run_round().await;
+    cluster.assert_no_exits();
 }
 
 enum Caller {
@@ -176,7 +153,7 @@ async fn cut_link_with_one_down(caller: Caller) {
     let cluster = start_cluster(setup).await;
     let round = cluster.open_round().await;
     round.submit_all().await;
-    let [leader, follower, successor, down] = cluster.list_leader_first().await[..] else {
+    let [leader, follower, _, down] = cluster.list_leader_first().await[..] else {
         unreachable!()
     };
     cluster.kill_nodes(&[down]);
@@ -189,7 +166,6 @@ async fn cut_link_with_one_down(caller: Caller) {
         }
     }
     round.finish().await;
-    assert_eq!(cluster.wait_for_leader().await, successor);
     cluster.run_round().await;
     cluster.assert_no_exits();
 }
@@ -219,10 +195,10 @@ async fn run_without_calls_of_a_follower(can_call_leader: bool) {
 async fn follower_that_gets_no_entries_is_down_and_takes_no_bodies() {
     let cluster = start_cluster(Setup::new(4, 0)).await;
     let round = cluster.open_round().await;
-    let [leader, follower, other, _] = cluster.list_leader_first().await[..] else {
+    let [leader, follower, other, last] = cluster.list_leader_first().await[..] else {
         unreachable!()
     };
-    block_calls(&cluster, &[leader], &[follower]);
+    block_calls(&cluster, &[leader, other, last], &[follower]);
     let is_down = |status: &ClusterStatus| !is_up(status, follower);
     cluster
         .wait_for_status(leader, "a down follower", is_down)
@@ -278,17 +254,13 @@ async fn node_that_starts_needs_only_the_leader_and_one_other_coordinator() {
         .await;
 }
 
-/// One coordinator alone may be an evicted one, so the node waits for a second.
+/// One coordinator alone may be an evicted one, so the node asks a second through the leader.
 #[tokio::test]
-#[should_panic(expected = "known issue: a node that reaches only the leader sends no heartbeat")]
-async fn known_issue_node_that_starts_needs_only_the_leader() {
+async fn node_that_starts_needs_only_the_leader() {
     let (cluster, leader, node) = restart_with_blocked_followers(0).await;
     let heartbeat = cluster.wait_for_status(leader, "a heartbeat", |it| is_up(it, node));
     let result = tokio::time::timeout(Duration::from_secs(10), heartbeat).await;
-    assert!(
-        result.is_ok(),
-        "known issue: a node that reaches only the leader sends no heartbeat"
-    );
+    result.expect("a heartbeat within 10 s");
 }
 
 /// Each site has two ingest nodes, whose copies alone do not count.
@@ -338,7 +310,7 @@ async fn fold_without_uploads(fault: HolderFault) {
             &holders[..1]
         }
         HolderFault::CannotCallLeader => {
-            block_calls(&cluster, &holders, &[leader]);
+            block_calls(&cluster, &holders, &cluster.list_coordinators());
             &holders[..]
         }
     };

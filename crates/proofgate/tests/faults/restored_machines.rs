@@ -47,6 +47,7 @@ async fn expose_leader(delay: WitnessDelay) {
         (restored, witness),
         (witness, restored),
         (witness, uninformed),
+        (uninformed, witness),
     ];
     let set_blocked = |links: &[_], is_blocked| {
         for &(caller, callee) in links {

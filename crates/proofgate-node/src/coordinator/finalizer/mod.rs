@@ -1,6 +1,5 @@
 //! Drives the [`Finalizer`] of each round: it runs the tasks that the machine lists, and reports their results.
 
-mod relay;
 mod result;
 mod tasks;
 
@@ -19,8 +18,6 @@ use proofgate_core::{
     finalization::{Finalizer, FinalizerAction, FinalizerInputs, SummedSet, Task, TaskEvent},
     state::{ClusterState, Round},
 };
-pub(super) use relay::CallRelay;
-pub use relay::{RelayCall, RelayedRequest, RelayedResponse};
 pub(super) use tasks::Components;
 use tokio::{
     sync::{mpsc, watch},

@@ -1,6 +1,6 @@
 //! Carries out the tasks of a finalizer, and keeps their outputs.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
@@ -9,17 +9,14 @@ use proofgate_core::{
     finalization::{Finalizer, Release, Task, TaskEvent},
     signer::{Audit, ReleaseKey, Seal},
     state::{ClusterState, Command, Round, RoundCommand, derive_model_round},
-    timeouts::SUM_WINDOW_BYTES,
+    timeouts::{POLL_TIMEOUT, RELEASE_TIMEOUT, SUM_WINDOW_BYTES},
 };
 use proofgate_model::{Model, OptimizerState, TrainingSettings};
 use proofgate_proof::{MaskedSum, Parameters};
 use proofgate_proto::{MIB, get_endpoint};
-use proofgate_transport::{Endpoint, Status};
+use proofgate_transport::{Endpoint, Rpc, Status};
 
-use super::{
-    relay::{Relayable, call_or_relay},
-    result::{AuditedResult, Failure, ResultInputs, compute_result},
-};
+use super::result::{AuditedResult, Failure, ResultInputs, compute_result};
 use crate::{
     coordinator::{
         blobs::BlobStore, distributor::ResultDistributor, exchange::OwnSignatures,
@@ -166,13 +163,16 @@ impl<'a> TaskRunner<'a> {
     ) -> BoxFuture<'_, Result<Output, Failure>> {
         let (number, seal) = (self.get_number(), finalizer.get_seal().cloned());
         match task.clone() {
-            Task::PollSeal(member) => (self.call_member(member, AwaitSealSignature(number)))
-                .map(|signed| Ok(Output::SealSignature(signed?)))
-                .boxed(),
-            Task::PollCertificate(member) => (self
-                .call_member(member, AwaitCertificateSignature(number)))
-            .map(|signed| Ok(Output::CertificateSignature(signed?.into())))
-            .boxed(),
+            Task::PollSeal(member) => {
+                (self.call_member(member, AwaitSealSignature(number), POLL_TIMEOUT))
+                    .map(|signed| Ok(Output::SealSignature(signed?)))
+                    .boxed()
+            }
+            Task::PollCertificate(member) => {
+                (self.call_member(member, AwaitCertificateSignature(number), POLL_TIMEOUT))
+                    .map(|signed| Ok(Output::CertificateSignature(signed?.into())))
+                    .boxed()
+            }
             Task::SignSeal => self.sign_seal().boxed(),
             Task::FetchCiphertext(release) => self.fetch_ciphertext(release, report_bytes).boxed(),
             Task::FetchKey(release) => {
@@ -181,7 +181,7 @@ impl<'a> TaskRunner<'a> {
                         .unwrap_or(Endorsed::new(release.seal)),
                     subsets: release.subsets,
                 };
-                let key = self.call_member(release.holder, request);
+                let key = self.call_member(release.holder, request, RELEASE_TIMEOUT);
                 key.map(|key| Ok(Output::Key(key?))).boxed()
             }
             Task::LoadMaskedSum(blob) => self.load_masked_sum(blob).boxed(),
@@ -232,22 +232,17 @@ impl<'a> TaskRunner<'a> {
         get_endpoint(self.committee.find_member(id).expect("tasks name members"))
     }
 
-    async fn call_member<R: Relayable>(
+    async fn call_member<R: Rpc>(
         &self,
         id: CoordinatorId,
         request: R,
+        timeout: Duration,
     ) -> Result<R::Response, Status> {
-        let Components {
-            node,
-            leader_connection,
-            ..
-        } = self.components;
-        call_or_relay(
-            &node.client,
-            leader_connection,
-            &self.get_endpoint(id),
-            request,
-        )
+        (self
+            .components
+            .node
+            .client
+            .call(&self.get_endpoint(id), request, timeout))
         .await
     }
 
@@ -283,7 +278,7 @@ impl<'a> TaskRunner<'a> {
                 subsets: release.subsets.clone(),
                 shard,
             };
-            call_or_relay(client, &self.components.leader_connection, &holder, request)
+            client.call_bulk(&holder, request, RELEASE_TIMEOUT)
         };
         let calls = stream::iter(0..self.parameters.get_shard_count() as u32).map(fetch_shard);
         let shards = calls

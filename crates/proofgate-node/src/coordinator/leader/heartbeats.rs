@@ -20,11 +20,6 @@ pub(super) async fn handle_heartbeat(
     peer: Peer,
     mut heartbeat: Heartbeat,
 ) -> Result<HeartbeatResponse, Status> {
-    // A leader without a quorum refuses the heartbeat, but must learn that a majority is up.
-    let raft_id = heartbeat.ingest.as_ref().and_then(|load| load.raft_id);
-    if let Some((leader, raft_id)) = leadership.leader.read().as_ref().zip(raft_id) {
-        leader.record_caller(peer.principal, raft_id, &heartbeat.coordinator_delays);
-    }
     let leader = leadership.get_leader()?;
     let is_registered = {
         let state = leader.coordinator.applied.read();

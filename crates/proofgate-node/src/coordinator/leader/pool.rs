@@ -30,8 +30,6 @@ pub(super) struct Pool {
     pub(super) started_at: Instant,
     /// A coordinator appears once for itself and once, as a verifier, for its fallback verifier.
     pub(super) nodes: BTreeMap<(Principal, Kind), (Instant, Heartbeat)>,
-    /// The latest heartbeat of each voter, answered or not, by Raft id.
-    pub(super) voter_calls: BTreeMap<u64, Instant>,
     pub(super) replication_targets: ReplicationTargets,
     /// The holders from which the folds of the current round keep failing.
     pub(super) unreadable_holders: BTreeSet<Principal>,
@@ -83,7 +81,6 @@ impl Pool {
         Self {
             started_at,
             nodes: nodes.collect(),
-            voter_calls: BTreeMap::new(),
             replication_targets: ReplicationTargets::default(),
             unreadable_holders: BTreeSet::new(),
         }

@@ -42,6 +42,9 @@ impl Leader {
             certified_count: state.certificates.len() as u64,
             public_blobs: state.list_public_blobs().collect(),
             leader: Some(self.coordinator.node.principal),
+            round_trip_ms: Timeouts::compute_commit_round_trip_ms(
+                self.coordinator.replica.get_commit_duration(),
+            ),
             leader_uptime_ms: get_elapsed_ms(pool.started_at),
             waits,
             exclusions_version: state.get_exclusions_version(),

@@ -1,0 +1,230 @@
+//! Connections to a coordinator through other coordinators, while the direct link to it is cut.
+//!
+//! A node authenticates to a relay with TLS, and names a coordinator. The relay dials that one's address in the
+//! committee, and from then on copies bytes. The node runs its next TLS handshake over them, with the callee or with
+//! a further relay. So a relay can only delay or drop a connection, as any router can.
+
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::{Mutex, RwLock};
+use proofgate_core::{
+    CoordinatorId, Principal,
+    timeouts::{DIAL_INTERVAL, QUIET_POLL_INTERVAL, STALL_TIMEOUT},
+};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
+    net::TcpStream,
+    sync::watch,
+    time::{sleep, timeout},
+};
+use tokio_rustls::{TlsConnector, rustls::ClientConfig, server::TlsStream};
+use tonic::Status;
+
+use crate::{
+    Endpoint, Identity, Proxy, call_hedged,
+    connector::{Connection, open_connection},
+    dial::{BoxError, DialOptions},
+    keepalive::{MonitoredStream, Traffic},
+    pki::format_dns_name,
+    profile::get_profile,
+    proxy::ProxyRule,
+    socket::tune_socket,
+    wire::RELAY_PROTOCOL,
+};
+
+type Observer = dyn Fn(&Endpoint, &[Endpoint]) + Send + Sync;
+
+/// The paths from one node to the coordinators. Clones share them.
+#[derive(Clone)]
+pub struct Relays(Arc<RelayTable>);
+
+struct RelayTable {
+    identity: Identity,
+    options: DialOptions,
+    coordinators: RwLock<Vec<Endpoint>>,
+    /// The relays to each coordinator that the latest search has reached, in order. A direct path has none.
+    paths: watch::Sender<HashMap<Endpoint, Vec<Endpoint>>>,
+    searches: Mutex<HashSet<Endpoint>>,
+    observer: Box<Observer>,
+}
+
+impl Relays {
+    /// Creates a table without coordinators. `observer` is called repeatedly with a coordinator and its relays, while
+    /// only those reach it.
+    pub fn new(
+        identity: &Identity,
+        proxy: Option<&Proxy>,
+        observer: impl Fn(&Endpoint, &[Endpoint]) + Send + Sync + 'static,
+    ) -> Self {
+        Self(Arc::new(RelayTable {
+            identity: identity.clone(),
+            options: DialOptions::new(ProxyRule::Configured(proxy.cloned())),
+            coordinators: RwLock::default(),
+            paths: watch::Sender::default(),
+            searches: Mutex::default(),
+            observer: Box::new(observer),
+        }))
+    }
+
+    /// Sets the only nodes that serve as relays, and that a relay connects to.
+    pub fn set_coordinators(&self, coordinators: Vec<Endpoint>) {
+        *self.0.coordinators.write() = coordinators;
+    }
+
+    /// Returns whether the latest search has reached `callee` without a relay.
+    pub(crate) fn is_direct(&self, callee: &Endpoint) -> bool {
+        (self.0.paths.borrow().get(callee)).is_some_and(Vec::is_empty)
+    }
+
+    fn get_path(&self, callee: &Endpoint) -> Vec<Endpoint> {
+        (self.0.paths.borrow().get(callee).cloned()).unwrap_or_default()
+    }
+
+    /// Opens a connection on the known path. A stall or a failure starts a search for another in the background, so
+    /// a call to a dead coordinator still fails at once.
+    pub(crate) async fn open_connection(
+        &self,
+        options: &DialOptions,
+        callee: &Endpoint,
+        traffic: &Arc<Traffic>,
+    ) -> Result<Connection, BoxError> {
+        let mut changes = self.0.paths.subscribe();
+        loop {
+            let path = self.get_path(callee);
+            let wait_for_other_path = async {
+                while self.get_path(callee) == path {
+                    if timeout(STALL_TIMEOUT, changes.changed()).await.is_err() {
+                        self.start_search(callee);
+                    }
+                }
+            };
+            tokio::select! {
+                result = open_connection(&self.0.identity, options, (&path, callee), traffic) => {
+                    return result.inspect_err(|_| self.start_search(callee));
+                }
+                () = wait_for_other_path => {}
+            }
+        }
+    }
+
+    fn is_other_coordinator(&self, endpoint: &Endpoint) -> bool {
+        endpoint.principal != self.0.identity.get_principal()
+            && self.0.coordinators.read().contains(endpoint)
+    }
+
+    fn start_search(&self, callee: &Endpoint) {
+        if self.is_other_coordinator(callee) && self.0.searches.lock().insert(callee.clone()) {
+            tokio::spawn(self.clone().search_until_direct(callee.clone()));
+        }
+    }
+
+    /// Searches again for as long as the path has relays.
+    async fn search_until_direct(self, callee: Endpoint) {
+        loop {
+            let (previous, found) = (self.get_path(&callee), self.find_path(&callee).await);
+            // One relayed path may only have won a race with the start of the callee.
+            if let Some(path) = found
+                .as_ref()
+                .filter(|it| !it.is_empty() && !previous.is_empty())
+            {
+                (self.0.observer)(&callee, path);
+            }
+            self.0.paths.send_if_modified(|paths| match found.clone() {
+                Some(path) => paths.insert(callee.clone(), path) != found,
+                None => paths.remove(&callee).is_some(),
+            });
+            if !self.is_direct(&callee) {
+                sleep(QUIET_POLL_INTERVAL).await;
+            }
+            if self.get_path(&callee).is_empty() || !self.is_other_coordinator(&callee) {
+                self.0.searches.lock().remove(&callee);
+                return;
+            }
+        }
+    }
+
+    /// Returns the first path on which `callee` completes a handshake. The direct one gets a head start, then the
+    /// known one. The others extend the path to each coordinator, so repeated searches find paths of any length.
+    async fn find_path(&self, callee: &Endpoint) -> Option<Vec<Endpoint>> {
+        let mut candidates = vec![Vec::new(), self.get_path(callee)];
+        let coordinators = self.0.coordinators.read().clone();
+        let relays = coordinators
+            .into_iter()
+            .filter(|it| self.is_other_coordinator(it));
+        let mut paths =
+            Vec::from_iter(relays.map(|relay| [self.get_path(&relay), vec![relay]].concat()));
+        paths.retain(|path| !path.contains(callee) && !candidates.contains(path));
+        paths.sort_by_key(Vec::len);
+        candidates.dedup();
+        candidates.append(&mut paths);
+        let limit = self.get_handshake_timeout() + DIAL_INTERVAL * candidates.len() as u32;
+        let (table, traffic) = (&*self.0, &Arc::default());
+        let probe = |path: Vec<Endpoint>| async move {
+            let result =
+                open_connection(&table.identity, &table.options, (&path, callee), traffic).await;
+            (result.map(|_| path)).map_err(|error| Status::unavailable(error.to_string()))
+        };
+        let probes = Vec::from_iter(candidates.into_iter().map(probe));
+        timeout(limit, call_hedged(probes, 1, DIAL_INTERVAL))
+            .await
+            .ok()?
+            .ok()?
+            .pop()
+    }
+
+    fn get_handshake_timeout(&self) -> Duration {
+        get_profile(self.0.identity.get_principal().role).handshake_timeout
+    }
+
+    /// Connects `stream` to the coordinator that it names, until either end closes.
+    pub(crate) async fn serve_tunnel(
+        &self,
+        mut stream: TlsStream<MonitoredStream>,
+    ) -> Result<(), BoxError> {
+        let connect = async {
+            let named = Principal::from(CoordinatorId(stream.read_u32().await?));
+            let callee = (self.0.coordinators.read().iter())
+                .find(|it| it.principal == named)
+                .cloned();
+            let callee = callee.ok_or_else(|| format!("{named} is not in the committee"))?;
+            let route = self.0.options.resolve_route(&callee.address).await?;
+            let socket = route.connect(async |socket| Ok(socket)).await?;
+            tune_socket(&socket)?;
+            stream.write_u8(0).await?;
+            stream.flush().await?;
+            Ok::<_, BoxError>(socket)
+        };
+        let mut socket = timeout(self.get_handshake_timeout(), connect).await??;
+        // Each end sends its next byte only after that record, so TLS has buffered nothing.
+        copy_bidirectional(&mut stream.into_inner().0, &mut socket).await?;
+        Ok(())
+    }
+}
+
+/// Turns `socket`, which leads to `relay`, into one that leads to `next`.
+pub(crate) async fn open_tunnel(
+    config: &ClientConfig,
+    socket: TcpStream,
+    [relay, next]: [&Endpoint; 2],
+) -> Result<TcpStream, BoxError> {
+    let mut config = config.clone();
+    config.alpn_protocols = vec![RELAY_PROTOCOL.into()];
+    let name = format_dns_name(relay.principal).try_into()?;
+    let mut stream = TlsConnector::from(Arc::new(config))
+        .connect(name, socket)
+        .await?;
+    stream.write_u32(next.principal.id).await?;
+    stream.flush().await?;
+    match stream.read_u8().await {
+        Ok(_) => Ok(stream.into_inner().0),
+        Err(_) => Err(format!(
+            "the relay {} does not reach {}",
+            relay.principal, next.principal
+        )
+        .into()),
+    }
+}
