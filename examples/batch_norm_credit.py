@@ -18,6 +18,8 @@ from torch import nn
 
 MAX_CATEGORY_COUNT = 16
 EMBEDDING_WIDTH = 4
+# A row of each embedding is a category that many customers have.
+ROLES = {"*": "shared"}
 STEP_COUNT = 20
 BATCH_SIZE = 64
 LEARNING_RATE = 0.1
@@ -83,7 +85,7 @@ def compute_roc_aucs(
         train_network(networks[index], tables[index], rng)
 
     states = (
-        train_on_cluster(networks, train, options.rounds, options.round_seconds, step_bits)
+        train_on_cluster(networks, train, options.rounds, options.round_seconds, step_bits, ROLES)
         if is_on_cluster
         else train_plain(networks, train, options.rounds)
     )

@@ -10,7 +10,7 @@ import io
 import itertools
 import sys
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeAlias
@@ -58,6 +58,7 @@ def train_on_cluster(
     round_count: int,
     round_seconds: int,
     step_bits: int | str | None = None,
+    roles: Mapping[str, str] | None = None,
 ) -> Iterator[State]:
     """Do the same with default settings. Banks train before a round opens, to keep it short."""
     settings = {"duration": f"{round_seconds}s", "min_participants": len(networks)}
@@ -65,7 +66,7 @@ def train_on_cluster(
         settings["training.step_bits"] = step_bits
     with tempfile.TemporaryDirectory() as name:
         path = Path(name, "model.safetensors")
-        model = proofgate.write_initial_model(path, networks[0])
+        model = proofgate.write_initial_model(path, networks[0], roles=roles)
         with start_cluster(Path(name), path, len(networks), settings) as cluster:
             banks = [cluster.open_bank(index + 1) for index in range(len(networks))]
             for round_index in range(round_count):

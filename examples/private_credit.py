@@ -101,6 +101,8 @@ def run_experiment(table: Table, noise_multiplier: float, options: argparse.Name
         lambda index, round_seed: trainers[index].train_epoch(),
         options.rounds,
         options.round_seconds,
+        # This is the subject of the attack. A real model declares such a table "local".
+        roles={"*embedding.weight": "shared"},
     )
     # Opacus wraps the module, which prefixes the names in the file.
     states = [copy.deepcopy(network.state_dict())]

@@ -10,7 +10,9 @@
 
 A Flower client hides its module, so four changed values that need the last bits of the dtype now show it too. In a list, a vector of ones after a varying one is a layer's scale and no variance.
 
-**Limits:** A Flower model with fewer such values can still send its rounding error, which is at most half of the smallest change (`test_known_issue_a_16_bit_flower_client_with_three_values_is_recognized`). A list that can be read either way is refused, as the guide says.
+With fewer such values, the submission is refused until the caller passes `training_dtype` (`test_three_values_that_fit_16_bits_need_their_dtype`). For a Flower client any changed fraction suffices for that. `submit` still takes constants such as 0.5 as they are, since programs do assign them.
+
+**Limits:** Up to three widened values that all end in two zero bits pass `submit` as constants, unless `load_into` has loaded them. A list that can be read either way is refused, as the guide says.
 
 **Test:** `test_an_adapter_is_loaded_onto_the_own_base` in `python/tests/test_equivalence.py`. Also `test_a_module_that_changes_every_16_bit_value_submits_no_rounding_error`, `test_a_16_bit_flower_client_that_changes_every_value_is_recognized` and `test_a_list_with_a_layer_normalization_without_an_offset_is_accepted`.
 

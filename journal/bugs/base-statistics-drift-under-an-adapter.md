@@ -24,6 +24,12 @@ After a model tester's `.bfloat16().float()`, the base counted as another one, a
 
 **Test:** `test_a_base_that_was_narrowed_and_widened_gets_its_statistics_back`.
 
-## Open
+## The caller decides
 
-A bank that calls `merge_adapter` and `unmerge_adapter` between the two conversions changes the base by a few last digits of the 16-bit dtype. The fine-tuned base above differs by as much, so the values cannot tell the two apart, and a refusal would end that valid program. The base counts as another one, and keeps its trained statistics. `test_known_issue_a_base_that_was_merged_while_narrowed_gets_its_statistics_back` shows it.
+A bank that calls `merge_adapter` and `unmerge_adapter` between the two conversions changes the base by a few last digits of the 16-bit dtype. The fine-tuned base above differs by as much, so no tolerance can tell the two apart. The base counted as another one, and kept its trained statistics.
+
+**Fix:** the tolerances are deleted, and the sample is compared exactly. If it and the statistics have both changed, `load_into` refuses, before it changes anything, until `is_new_base` says which it is.
+
+**Cost:** a bank that trains its base's statistics and also merges or converts it must pass `is_new_base=False`.
+
+**Test:** `test_a_base_whose_parameters_and_statistics_have_changed_needs_a_decision`.

@@ -12,10 +12,14 @@
 
 **Cost:** None for other models.
 
-**Test:** `test_a_float8_gradient_scale_of_zero_does_not_make_training_diverge` in `python/tests/test_keras.py`.
+## Input scales
 
-## Open
+With inputs below 0.001, `inputs_scale` was published as 0 too, and the model predicted NaN. A Flower client loads its arrays itself, and got every 0.
 
-With inputs below 0.001, `inputs_scale` was published as 0 too, and the model predicted NaN. Predictions depend on that scale, so a module cannot keep its own. `test_known_issue_a_float8_input_scale_of_zero_does_not_make_training_diverge` shows it. A Flower client loads its arrays itself, and gets every 0.
+**Fix,** which replaces the one above: import refuses each `amax_history` and its `scale` until they are declared `local` or `frozen`. The names are those of Keras and of Flax, so a file is checked too.
 
-**Rejected:** excluding the scales by default. They would stay 1, and the published model would silently clip every input above 448.
+**Rejected:** excluding the scales by default. They would stay 1, and the published model would silently clip every input above 448. Whoever serves a model with local scales must calibrate it.
+
+**Limit:** a list has no names, so it is not refused.
+
+**Tests:** `test_float8_scales_are_not_averaged` and `test_a_float8_layer_with_local_scales_trains_on_tiny_inputs` in `python/tests/test_keras.py`.

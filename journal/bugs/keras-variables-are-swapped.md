@@ -25,8 +25,17 @@ A model tester found two swaps that this check missed, since it removed every nu
 
 **Cost:** Under Keras 2, a partly frozen custom layer can be refused although it matches, if the two sides have created its sublayers of one shape in different orders. Its names and roles are those of a swap. The check is quadratic in such sublayers: with 1,600 of them, a model tester measured 8 to 11 s per round instead of 1.2 s.
 
-**Tests:** `test_layers_with_explicit_numbers_in_another_order_are_refused_unless_skipped`, and `test_a_numbered_layer_that_freezing_has_moved_is_refused` with a stand-in for a layer of Keras 2.
+**Tests:** `test_layers_with_explicit_numbers_in_another_order_are_refused_unless_skipped`, and `test_a_layer_that_freezing_has_moved_is_refused` with a stand-in for a layer of Keras 2.
 
-## Open
+## Layers without names
 
-Two unnamed sublayers of one shape that a custom layer or model creates in the other order have the same names, shapes and roles at each position as the right ones. The model has nothing that shows the swap. A model tester showed the same for layers that are explicitly called `dense_1` and `dense_2`, and for unnamed ones within named Functional submodels, whose names are in no path of a variable. `test_known_issue_unnamed_layers_in_another_order_are_refused` shows it.
+Two unnamed sublayers of one shape that a custom layer or model creates in the other order have the same names, shapes and roles at each position as the right ones. The model had nothing that showed the swap. A model tester showed the same for layers that are explicitly called `dense_1` and `dense_2`, and for unnamed ones within named Functional submodels, whose names are in no path of a variable.
+
+**Fix:** the model file records a label for each variable that has a sibling of its shape: the explicit name, or else the attribute that holds it, or in a Functional model the inputs on which it depends. `load_into` refuses a tensor whose label is that of another position.
+Unnamed like layers in a list have no such identity, so `write_initial_model` demands names for them. Labels also replace the check of numbers under Keras 2, with its quadratic time.
+
+**Rejected:** demanding names for all like layers, which refuses every subclassed model with two `Dense(64)`. And reordering instead of refusing: a list from `get_weights()` would still have the other order.
+
+**Limits:** a model file of release 0.4 has no labels, so only its names are checked. A Flower client's list has neither. Two unnamed branches of a Functional model that read the same inputs are known by their position in the graph alone. Keras 2 was tested with a stand-in only.
+
+**Tests:** `test_unnamed_layers_in_a_list_are_refused` and `test_like_layers_match_by_their_attribute_or_their_inputs`.

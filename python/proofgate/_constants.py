@@ -44,21 +44,19 @@ def check_constants(
     if changed_names := sorted(
         name
         for local_name, name in matches.items()
-        if name in constant_names and matcher.get_role(name) == "frozen"
-        if _has_changed(matcher, name, source.tensors[local_name])
+        if name in constant_names and has_changed(matcher, name, source.tensors[local_name])
     ):
         raise InvalidTensorError(
             f"training has changed {format_names(changed_names)}, which the model has as frozen, so"
-            " load_into would reset them in every round. To keep your own values, pass these names"
-            " to load_into as skip. To have them averaged, the operator does not exclude them, and"
-            " starts the name of a Keras variable with running_. If they are constants, keep them"
-            " out of the optimizer"
+            " every round would reset them. To keep your own values, pass these names to load_into"
+            ' as skip. Or the operator declares them "local", or "statistic" to have them averaged.'
+            " If they are constants, keep them out of the optimizer"
         )
 
 
-def _has_changed(matcher: Matcher, name: str, tensor: Any) -> bool:
-    """Rounding to a narrower dtype is no change."""
-    if not is_float(tensor):
+def has_changed(matcher: Matcher, name: str, tensor: Any) -> bool:
+    """Return whether `name` is frozen and `tensor` differs, other than by a narrower dtype."""
+    if matcher.get_role(name) != "frozen" or not is_float(tensor):
         return False
     values = decode_tensor(*encode_initial_tensors({name: tensor})[0])
     if np.array_equal(values, published := matcher.copy_array(name), equal_nan=True):

@@ -57,35 +57,14 @@ def _list_code_names(code: Any) -> Iterator[str]:
         yield from _list_code_names(constant)
 
 
-def list_explicit_names(model: Any) -> set[str]:
-    """Return the names of layers and variables that Keras has not generated from their class."""
-    names = set()
-    for owner in (*model._flatten_layers(), *model.weights):
-        class_names = {base.__name__.replace("_", "").lower() for base in type(owner).__mro__}
-        stem = re.sub(r"_\d+$|_", "", owner.name)
-        # Keras adds a prefix under `Bidirectional`, and Keras 2 for a private class.
-        if class_names.isdisjoint({stem, re.sub("^(forward|backward|private)", "", stem)}):
-            names.add(owner.name)
-    return names
+def find_wrapped_state(model: Any) -> tuple[list[Any], list[tuple[Any, Any]]]:
+    """Return the state variables of each `FlaxLayer`, and those that are a mean and its variance.
 
-
-def list_reordered_variables(model: Any) -> list[list[Any]]:
-    """Return the variables of each layer that lists the frozen ones of its sublayers last.
-
-    Every layer of Keras 2 does, unless it is a model.
+    Keras only numbers them.
     """
-    return [
-        layer.weights
-        for layer in model._flatten_layers()
-        if "_non_trainable_weights" in vars(layer) and not hasattr(layer, "predict_on_batch")
-    ]
-
-
-def list_wrapped_moments(model: Any) -> list[tuple[Any, Any]]:
-    """Return each mean and variance in the state of a `FlaxLayer`. Keras only numbers them."""
     # The name of the class would not do: on the JAX backend, every layer has a base `JaxLayer`.
     layers = [layer for layer in model._flatten_layers() if hasattr(layer, "call_fn")]
-    trees, moments = [getattr(layer, "state", None) for layer in layers], []
+    trees, variables, moments = [getattr(layer, "state", None) for layer in layers], [], []
     while trees:
         if isinstance(tree := trees.pop(), Mapping):
             trees += tree.values()
@@ -93,14 +72,22 @@ def list_wrapped_moments(model: Any) -> list[tuple[Any, Any]]:
                 moments.append((tree["mean"], tree["var"]))
         elif isinstance(tree, list | tuple):
             trees += tree
-    return moments
+        else:
+            variables.append(tree)
+    return variables, moments
+
+
+def list_tables(model: Any) -> list[Any]:
+    """Return the variable of each `Embedding` layer, and the rows of its LoRA."""
+    layers = (layer for layer in model._flatten_layers() if has_base_class(layer, "Embedding"))
+    return [it for layer in layers for it in layer.weights if it.shape[:1] == (layer.input_dim,)]
+
+
+def has_base_class(value: object, name: str) -> bool:
+    return any(base.__name__ == name for base in type(value).__mro__)
 
 
 def list_wrapped_modules(model: Any) -> dict[str, Any]:
     """Return the PyTorch module of each `TorchModuleWrapper`, by the prefix of its names."""
-    wrappers = [
-        layer
-        for layer in model._flatten_layers()
-        if any(base.__name__ == "TorchModuleWrapper" for base in type(layer).__mro__)
-    ]
+    wrappers = [it for it in model._flatten_layers() if has_base_class(it, "TorchModuleWrapper")]
     return {f"torch_module_{index}/": layer.module for index, layer in enumerate(wrappers)}

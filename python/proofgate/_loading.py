@@ -99,7 +99,12 @@ _reported_patterns: set[str] = set()
 
 
 def load_model(
-    matcher: Matcher, origin: Origin | None, module: Any, keep_statistics: bool, skip: Sequence[str]
+    matcher: Matcher,
+    origin: Origin | None,
+    module: Any,
+    keep_statistics: bool,
+    skip: Sequence[str],
+    is_new_base: bool | None,
 ) -> Load:
     """Do what `Model.load_into` describes. The module is unchanged if it does not match."""
     own_source, model_hash = read_source(module), matcher.native.compute_hash()
@@ -118,15 +123,20 @@ def load_model(
         matches = matcher.match_source(source, skip)
         module_only, model_only = matcher.list_unmatched_names(module, source, matches, skip)
     unwrapped_names = [*conversion.saved_names, *conversion.shapes] if conversion else []
-    _check_patterns(own_skip, [*matcher.names, *unwrapped_names, *own_source.tensors])
+    check_patterns(own_skip, [*matcher.names, *unwrapped_names, *own_source.tensors])
     loaded = {
         local_name: name
         for local_name, name in matches.items()
         if not (matches_pattern(name, skip) or matches_pattern(local_name, skip))
+        and name not in matcher.private_names
     }
     for local_name, name in loaded.items():
         matcher.check_loadable(name, source, local_name)
     matcher.check_ties(source, loaded)
+    if own_source.has_adapter:
+        base_names = module_only - own_source.adapter_aliases.keys()
+        base_names = {name for name in base_names if not matches_pattern(name, skip)}
+        reset_base_statistics(module, own_source, base_names, keep_statistics, is_new_base)
 
     native, is_tree = matcher.native, isinstance(module, Mapping)
     if is_tree:
@@ -156,16 +166,6 @@ def load_model(
     assign_arrays(module, own_source, arrays)
     trained_names = (it for it, name in loaded.items() if matcher.get_role(name) == "trained")
     record_loaded_tensors(source, trained_names, model_hash)
-    if own_source.has_adapter:
-        base_names = module_only - own_source.adapter_aliases.keys()
-        base_names = {name for name in base_names if not matches_pattern(name, skip)}
-        if reset_names := reset_base_statistics(module, own_source, base_names, keep_statistics):
-            _logger.warning(
-                "training has changed the running statistics %s of the base, which the model lacks,"
-                " so load_into has reset them; train with their layers in eval mode, or ask the"
-                " operator to list those layers in modules_to_save",
-                format_names(reset_names),
-            )
 
     untrainable_names = matches.keys() & (source.quantized_names | source.offloaded.keys())
     dtypes = {name: get_narrow_dtype(source.tensors[each]) for each, name in loaded.items()}
@@ -181,7 +181,7 @@ def load_model(
         list(source.tensors),
         matches,
         module_only,
-        skipped_names=set(matches.values()) - set(loaded.values()),
+        skipped_names=set(matches.values()) - set(loaded.values()) - matcher.private_names,
         unloaded_names={name for name in model_only if matches_pattern(name, skip)},
         absent_names=model_only | {matches[name] for name in untrainable_names},
         narrow_dtypes={name: dtype for name, dtype in dtypes.items() if dtype},
@@ -241,7 +241,7 @@ def list_bank_loads(bank_key: str | None, model_hash: str, own_loads: Sequence[L
     return [load for load in loads if (load.bank_key, load.model_hash) == (bank_key, model_hash)]
 
 
-def _check_patterns(skip: Sequence[str], names: Sequence[str]) -> None:
+def check_patterns(skip: Sequence[str], names: Sequence[str]) -> None:
     """Fail if `skip` has no effect. Banks with different modules can share a list of patterns."""
     unmatched = [it for it in skip if not any(matches_pattern(name, [it]) for name in names)]
     message = "skip has %s, which matches no whole name in the model or the module, such as %s"

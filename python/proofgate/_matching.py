@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from proofgate import _native
 from proofgate._checkpoints import list_unsaved_names
-from proofgate._keras_order import check_frozen_order, check_name_order
+from proofgate._keras_labels import check_label_order, check_name_order
 from proofgate._names import format_names, match_aliases, matches_pattern
 from proofgate._sources import Source, find_ties, identify_memory, list_positions
 from proofgate._storage import is_meta_tensor
@@ -44,6 +44,11 @@ class Matcher:
         """Map the second name of a bias in `modules_to_save` to the first. PEFT can save both."""
         firsts = {name: _SAVED_MODULE_PATTERN.sub(".", name) for name in self.names}
         return {name: each for name, each in firsts.items() if each != name and each in self.names}
+
+    @cached_property
+    def private_names(self) -> set[str]:
+        """The tensors that are declared local, which no bank loads or submits."""
+        return set(filter(self.native.is_declared_local, self.names))
 
     @cached_property
     def _ties(self) -> dict[str, str]:
@@ -90,7 +95,7 @@ class Matcher:
         }
         if source.explicit_names:
             check_name_order(unskipped, source.explicit_names)
-        check_frozen_order(source, unskipped, self.get_role)
+        check_label_order(unskipped, source.labels, self.native.get_labels())
         return matches
 
     def list_unmatched_names(

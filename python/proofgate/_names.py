@@ -58,6 +58,10 @@ def match_aliases(
     return {names[alias]: name for alias, name in match_names(names, model_names).items()}
 
 
+def list_patterns(patterns: Sequence[str]) -> list[str]:
+    return [patterns] if isinstance(patterns, str) else list(patterns)
+
+
 def matches_pattern(name: str, patterns: Sequence[str]) -> bool:
     """Match the whole name, where `*` is any characters and `?` is one."""
     expressions = (re.escape(text).replace(r"\*", ".*").replace(r"\?", ".") for text in patterns)

@@ -10,7 +10,9 @@ from typing import Any, TypeAlias
 import numpy as np
 from numpy.typing import NDArray
 
+from proofgate._names import format_names
 from proofgate._tensors import EncodedTensor, decode_tensor
+from proofgate.errors import InvalidTensorError
 
 GetStart: TypeAlias = Callable[[str], NDArray[Any] | None]
 """Returns the values that the bank received for a tensor; None if the model lacks it."""
@@ -21,6 +23,7 @@ _SAMPLE_SIZE = 64
 # The last two bits of each dtype's significand, within a float32.
 _LAST_BITS = {"BF16": 3 << 16, "F16": 3 << 13}
 _MIN_PRECISE_COUNT = 4
+_DTYPE_NAMES = {"bfloat16": "BF16", "float16": "F16", "float32": "F32"}
 
 
 def round_array(array: NDArray[Any], dtype_name: str) -> NDArray[Any]:
@@ -33,32 +36,66 @@ def round_array(array: NDArray[Any], dtype_name: str) -> NDArray[Any]:
     return rounded.view(np.float32).reshape(array.shape)
 
 
-def infer_training_dtypes(
-    arrays: Mapping[str, NDArray[Any]], get_start: GetStart
+def parse_dtype(dtype: Any) -> str | None:
+    """Return the safetensors name of a dtype of any framework, or of its name."""
+    text = str(getattr(dtype, "__name__", dtype)).removeprefix("torch.")
+    if dtype is not None and text not in _DTYPE_NAMES:
+        raise InvalidTensorError(f"training_dtype is {text}; expected one of {list(_DTYPE_NAMES)}")
+    return _DTYPE_NAMES.get(text)
+
+
+def find_training_dtypes(
+    arrays: Mapping[str, NDArray[Any]],
+    get_start: GetStart,
+    declared_dtype: str | None,
+    *,
+    refuses_constants: bool = False,
 ) -> dict[str, str]:
     """Map each float32 or float64 array that was trained in 16 bits to "BF16" or "F16".
 
-    All values of such an array fit the dtype. Constants such as 0.5 do so too, so some value of
-    the submission must also equal its rounded start, and differ from the exact one. If training
-    has changed every value, several fractions must instead need the dtype's whole precision.
+    All values of such an array fit the dtype. Constants such as 0.5 do so too, so without
+    `declared_dtype` some value must also equal its rounded start, and differ from the exact one, or
+    several fractions must need the dtype's whole precision. Fewer of those are refused, and with
+    `refuses_constants` any fraction is.
     """
+    if declared_dtype == "F32":
+        return {}
     dtypes: dict[str, str] = {}
-    max_counts = (0, _MIN_PRECISE_COUNT - 1)
-    for dtype_name in ("BF16", "F16"):
+    max_counts, unclear_names = (0, _MIN_PRECISE_COUNT - 1), []
+    for dtype_name in [declared_dtype] if declared_dtype else ["BF16", "F16"]:
         names = [name for name, array in arrays.items() if _fits_dtype(array, dtype_name)]
-        rounded_count = sum(
-            _count_rounded_values(arrays[name], get_start(name), dtype_name) for name in names
-        )
-        precise_count = sum(
-            _count_precise_values(arrays[name], get_start(name), dtype_name) for name in names
-        )
+        if declared_dtype:
+            return dict.fromkeys(names, dtype_name)
+        rounded_count = precise_count = 0
+        for name in names:
+            array, start = arrays[name], get_start(name)
+            if start is None or start.shape != array.shape:
+                continue
+            rounded_start = round_array(start, dtype_name)
+            rounded_count += int(np.count_nonzero((array != start) & (array == rounded_start)))
+            sample = array.flat[:_SAMPLE_SIZE].astype(np.float32)
+            fractions = np.unique(sample[(sample != start.flat[:_SAMPLE_SIZE]) & (sample % 1 != 0)])
+            count = int(np.count_nonzero(fractions.view(np.uint32) & _LAST_BITS[dtype_name]))
+            precise_count += count
+            is_suspect = count > 0 or (refuses_constants and fractions.size > 0)
+            if is_suspect and not np.array_equal(start, rounded_start):
+                unclear_names.append(name)
         if (counts := (rounded_count, precise_count)) > max_counts:
             dtypes, max_counts = dict.fromkeys(names, dtype_name), counts
+    if unclear_names and not dtypes:
+        raise InvalidTensorError(
+            f"all values of {format_names(sorted(set(unclear_names)))} fit 16 bits, but they are"
+            " too few to show whether training started from the rounded model; pass training_dtype,"
+            f" as one of {list(_DTYPE_NAMES)}"
+        )
     return dtypes
 
 
 def restore_training_dtypes(
-    tensors: list[EncodedTensor], get_start: GetStart, loaded_dtypes: Mapping[str, str]
+    tensors: list[EncodedTensor],
+    get_start: GetStart,
+    loaded_dtypes: Mapping[str, str],
+    declared_dtype: str | None,
 ) -> list[EncodedTensor]:
     """Encode each widened tensor in the dtype of its training, which changes no value.
 
@@ -67,11 +104,13 @@ def restore_training_dtypes(
     arrays = {
         tensor[0]: decode_tensor(*tensor) for tensor in tensors if tensor[1] in ("F32", "F64")
     }
-    dtypes = infer_training_dtypes(arrays, get_start) | {
+    dtypes = {
         name: dtype_name
         for name, dtype_name in loaded_dtypes.items()
         if name in arrays and _fits_dtype(arrays[name], dtype_name)
     }
+    other_arrays = {name: array for name, array in arrays.items() if name not in dtypes}
+    dtypes |= find_training_dtypes(other_arrays, get_start, declared_dtype)
     return [
         (name, dtypes[name], shape, _encode_narrow(arrays[name], dtypes[name]))
         if name in dtypes
@@ -85,22 +124,6 @@ def _fits_dtype(array: NDArray[Any], dtype_name: str) -> bool:
         np.array_equal(round_array(values, dtype_name), values)
         for values in (array.flat[:_SAMPLE_SIZE], array)
     )
-
-
-def _count_rounded_values(array: NDArray[Any], start: NDArray[Any] | None, dtype_name: str) -> int:
-    if start is None or start.shape != array.shape:
-        return 0
-    return int(np.count_nonzero((array != start) & (array == round_array(start, dtype_name))))
-
-
-def _count_precise_values(array: NDArray[Any], start: NDArray[Any] | None, dtype_name: str) -> int:
-    """Count the distinct changed fractions in a sample that need the last bits of the dtype."""
-    if start is None or start.shape != array.shape:
-        return 0
-    sample = array.flat[:_SAMPLE_SIZE].astype(np.float32)
-    is_precise = sample.view(np.uint32) & _LAST_BITS[dtype_name] != 0
-    is_changed_fraction = (sample != start.flat[:_SAMPLE_SIZE]) & (sample != sample.round())
-    return len(np.unique(sample[is_precise & is_changed_fraction]))
 
 
 def _encode_narrow(array: NDArray[Any], dtype_name: str) -> bytes:

@@ -5,7 +5,7 @@ from collections import OrderedDict
 from collections.abc import Collection, Hashable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby
-from typing import Any
+from typing import Any, Literal
 
 import numpy as np
 
@@ -13,12 +13,12 @@ from proofgate._adapters import find_adapter_aliases, find_peft_model
 from proofgate._extra_state import is_extra_state, list_extra_tensors
 from proofgate._keras import (
     classify_variables,
+    find_wrapped_state,
     is_keras_model,
-    list_explicit_names,
-    list_reordered_variables,
+    list_tables,
     list_wrapped_modules,
-    list_wrapped_moments,
 )
+from proofgate._keras_labels import has_explicit_name, label_variables
 from proofgate._storage import (
     OffloadedTensor,
     find_offloaded_tensors,
@@ -48,8 +48,10 @@ class Source:
     """The frozen Keras variables that code outside their layer may assign, such as a callback."""
     explicit_names: set[str] = field(default_factory=set)
     """The components of Keras names whose numbers do not depend on the process."""
-    reordered_names: list[list[str]] = field(default_factory=list)
-    """The groups of Keras variables whose order depends on which of them are frozen."""
+    labels: dict[str, str] = field(default_factory=dict)
+    """What tells a Keras variable from others of its shape."""
+    kinds: dict[str, Literal["table", "dense", "state"]] = field(default_factory=dict)
+    """What decides whether the operator must declare a role, in place of the tensor's name."""
     quantized_names: set[str] = field(default_factory=set)
     """The entries of quantized weights, which are neither loaded nor submitted."""
     offloaded: dict[str, OffloadedTensor] = field(default_factory=dict)
@@ -178,6 +180,18 @@ def _read_torch_module(module: Any) -> Source:
     source.adapter_aliases = find_adapter_aliases(module, source.tensors)
     # The parameters of a module from `torch.jit.load` are plain tensors.
     parameter_names = {name for name, _ in module.named_parameters(remove_duplicate=False)}
+    for path, layer in module.named_modules(remove_duplicate=False):
+        # A script module knows its class only by name.
+        class_names = {it.__name__ for it in type(layer).__mro__} | {
+            getattr(layer, "original_name", "")
+        }
+        if (name := f"{path}.weight".removeprefix(".")) not in source.tensors:
+            continue
+        # The rows of a PEFT prompt are positions, which every record trains alike.
+        if "Linear" in class_names or "prompt_encoder." in name:
+            source.kinds[name] = "dense"
+        elif not class_names.isdisjoint({"Embedding", "EmbeddingBag"}):
+            source.kinds[name] = "table"
     for name, tensor in source.tensors.items():
         is_plain = isinstance(tensor, torch.Tensor | np.ndarray)
         if not is_plain or name in source.quantized_names or torch.nn.parameter.is_lazy(tensor):
@@ -218,23 +232,31 @@ def _read_keras_model(model: Any) -> Source:
             source.parameter_names.add(name)
         if kind == "constant":
             source.constant_names.add(name)
-    source.explicit_names = list_explicit_names(model)
-    source.reordered_names = [
-        [names[id(variable)] for variable in variables if id(variable) in names]
-        for variables in list_reordered_variables(model)
-    ]
-    for variables in list_wrapped_moments(model):
+    owners = *model._flatten_layers(), *model.weights
+    source.explicit_names = {owner.name for owner in owners if has_explicit_name(owner)}
+    source.labels = {names[key]: label for key, label in label_variables(model) if key in names}
+    source.kinds = {names[id(it)]: "table" for it in list_tables(model)}
+    state, moments = find_wrapped_state(model)
+    source.kinds |= {names[id(it)]: "state" for it in state if id(it) in names}
+    for variables in moments:
         mean, variance = (names.get(id(variable), "") for variable in variables)
         is_state = {mean, variance} <= source.buffer_names | source.parameter_names
         if is_state and variables[0].shape == variables[1].shape:
             source.parameter_names -= {mean, variance}
             source.moment_names.append((mean, variance))
+            del source.kinds[mean], source.kinds[variance]
     # Keras tracks only the parameters of a wrapped module. Its other tensors follow the variables.
     for prefix, module in list_wrapped_modules(model).items():
         wrapped, parameter_ids = _read_torch_module(module), set(map(id, module.parameters()))
         for name, tensor in wrapped.tensors.items():
             if id(tensor) not in parameter_ids:
                 source.tensors[prefix + name] = tensor
+        table_ids = {
+            id(wrapped.tensors[it]) for it in wrapped.kinds if wrapped.kinds[it] == "table"
+        }
+        source.kinds |= {
+            names[id(it)]: "table" for it in model.weights if id(it.value) in table_ids
+        }
         source.buffer_names |= {prefix + name for name in wrapped.buffer_names}
         source.frozen_names |= {prefix + name for name in wrapped.frozen_names}
     return source

@@ -19,7 +19,11 @@ _logger = logging.getLogger("proofgate")
 
 
 def encode_trained(
-    matcher: Matcher, own_loads: Sequence[Load], bank_loads: Sequence[Load], weights: Weights
+    matcher: Matcher,
+    own_loads: Sequence[Load],
+    bank_loads: Sequence[Load],
+    weights: Weights,
+    dtype_name: str | None,
 ) -> list[EncodedTensor]:
     """Encode `weights` for a submission.
 
@@ -74,7 +78,8 @@ def encode_trained(
                 tensors[local_name] = value
             continue
         has_values = not (is_meta_tensor(value) or local_name in source.quantized_names)
-        if name not in skipped_names and (has_values or name not in absent_names):
+        is_own = name in skipped_names or name in matcher.private_names
+        if not is_own and (has_values or name not in absent_names):
             tensors[name] = value
     submitted_sources = set(map(matcher.get_tie_source, tensors))
     for name in sorted(skipped_names | absent_names):
@@ -91,6 +96,8 @@ def encode_trained(
         )
     constant_names = {matches[name] for name in source.constant_names & matches.keys()}
     constant_names.update(*(load.constant_names for load in loads))
+    if not loads and list(source.tensors) == list_positions(len(source.tensors)):
+        constant_names = submitted_names  # Bare arrays do not show which of them are state.
     check_constants(matcher, source, matches, constant_names - skipped_names)
     # An unknown name may be tied to a frozen tensor, which only their values can show.
     if tensors.keys() <= matcher.names.keys():
@@ -101,6 +108,7 @@ def encode_trained(
         encode_tensors(tensors),
         lambda name: matcher.copy_array(name) if name in matcher.names else None,
         loads[0].narrow_dtypes if len(loads) == 1 else {},
+        dtype_name,
     )
 
 

@@ -35,7 +35,7 @@ def assign_arrays(target: Any, source: Source, arrays: Mapping[str, NDArray[Any]
 
 def _assign_to_keras_model(model: Any, source: Source, arrays: Mapping[str, NDArray[Any]]) -> None:
     for name, variable in zip(source.tensors, model.weights, strict=False):
-        if name in arrays and not _is_zero_gradient_scale(variable, arrays[name]):
+        if name in arrays:
             variable.assign(arrays[name])
     for prefix, module in list_wrapped_modules(model).items():
         own_arrays = {
@@ -52,15 +52,6 @@ def _assign_to_keras_model(model: Any, source: Source, arrays: Mapping[str, NDAr
     for layer in layers if copying_layers else ():
         if hasattr(layer, "predict_function"):
             layer.train_function = layer.test_function = layer.predict_function = None
-
-
-def _is_zero_gradient_scale(variable: Any, array: NDArray[Any]) -> bool:
-    """A float8 layer divides its gradients by this scale, which a round's quantization can make 0.
-
-    No prediction depends on it.
-    """
-    is_scale = variable.name == "outputs_grad_scale"
-    return is_scale and getattr(variable, "overwrite_with_gradient", False) and not array.any()
 
 
 def _assign_to_module(module: Any, source: Source, arrays: Mapping[str, NDArray[Any]]) -> None:

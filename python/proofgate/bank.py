@@ -177,12 +177,19 @@ class Round:
         """The least time after the deadline for which the round awaits a silent upload."""
         return self._native.get_silence_timeout_seconds()
 
-    def submit(self, weights: Weights, metrics: Mapping[str, float] | None = None) -> Receipt:
+    def submit(
+        self,
+        weights: Weights,
+        metrics: Mapping[str, float] | None = None,
+        *,
+        training_dtype: Any = None,
+    ) -> Receipt:
         """Clip, mask, prove and send the difference between `weights` and `model`.
 
         `weights` is the trained module or Keras model, or its tensors by name or as a list. They
         must have been trained from `model`.
         `metrics` has this bank's values of any of `metric_ranges`; only their means are revealed.
+        `training_dtype`, such as "bfloat16", is that of weights that were widened after training.
 
         A round has one submission per bank. A call with the same weights returns the same receipt,
         whatever its metrics, and one with other weights raises `AlreadySubmittedError`. Also raises
@@ -190,7 +197,7 @@ class Round:
         """
         values = _convert_metrics({} if metrics is None else metrics)
         digest, path, clipping, conflict = self._native.submit(
-            self.model._encode_trained(weights), values
+            self.model._encode_trained(weights, training_dtype), values
         )
         receipt = Receipt(self.number, digest, Path(path), clipping and Clipping(*clipping))
         if conflict is not None:

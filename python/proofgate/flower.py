@@ -32,9 +32,12 @@ from flwr.common import (
 from flwr.compat.common import recorddict_compat
 from numpy.typing import NDArray
 
+from proofgate._constants import has_changed
 from proofgate._flower_mods import adapt_mods
 from proofgate._kept import LoadHistory
-from proofgate._precision import infer_training_dtypes, round_array
+from proofgate._loading import check_patterns
+from proofgate._names import format_names, list_patterns, matches_pattern
+from proofgate._precision import find_training_dtypes, parse_dtype, round_array
 from proofgate._sources import list_positions
 from proofgate.bank import Bank, Receipt
 from proofgate.errors import InvalidTensorError, ProofgateError
@@ -58,6 +61,9 @@ def run_client(
     run_config: _Config | None = None,
     tensor_names: Sequence[str] | None = None,
     keep_statistics: bool = False,
+    skip: Sequence[str] = (),
+    reset: Sequence[str] = (),
+    training_dtype: Any = None,
 ) -> list[Receipt]:
     """Train with `client` in `round_count` rounds, or in all, and return the receipts.
 
@@ -66,6 +72,10 @@ def run_client(
     among the metrics of both replies are reported; none if the evaluation fails. `node_config` and
     `run_config` go into the `Context`. With `keep_statistics`, the client gets its own running
     statistics back, until the operator replaces the model.
+
+    The client also gets its own arrays back if they are local, or match a pattern in `skip`; they
+    are not submitted. Its changes of frozen arrays raise `InvalidTensorError`, unless they match a
+    pattern in `reset`, which discards them. `training_dtype` is as in `Round.submit`.
 
     The number of examples does not set the bank's weight. A round is logged and skipped if the
     client fails, has 0 examples or diverges, and if the submission is refused or fails.
@@ -77,8 +87,9 @@ def run_client(
     arrays_before_noise: list[Array] = []
     app = adapt_mods(app, train_config or {}, arrays_before_noise)
     context = Context(0, bank.id, dict(node_config or {}), RecordDict(), dict(run_config or {}))
-    kept_roles = {"local", "statistic"} if keep_statistics else {"local"}
     kept_arrays: _Arrays = {}
+    skip, reset, dtype_name = list_patterns(skip), list_patterns(reset), parse_dtype(training_dtype)
+    options = {} if training_dtype is None else {"training_dtype": training_dtype}
     history = LoadHistory()
     evaluated_names: set[str] = set()
     receipts = []
@@ -88,10 +99,12 @@ def run_client(
         arrays = model.convert_to_initial_dtypes()
         kept_names = history.select_kept_names(model._native, model._origin, keep_statistics)
         history.record_load(model._native, model._origin, model)
+        check_patterns(skip, list(model))
+        own_names = model._matcher.private_names | {it for it in model if matches_pattern(it, skip)}
         kept_arrays = {
             name: array
             for name, array in kept_arrays.items()
-            if name in kept_names and array.shape == arrays[name].shape
+            if name in own_names or (name in kept_names and array.shape == arrays[name].shape)
         }
         arrays |= kept_arrays
         arrays = {name: arrays[name] for name in order or model}
@@ -114,20 +127,25 @@ def run_client(
         # Noise, as from LocalDpMod, can take a small variance below 0.
         for name in trained.keys() & model._native.list_spread_names():
             trained[name] = np.asarray(np.maximum(trained[name], 0))
-        kept_names = {name for name in model if model.get_role(name) in kept_roles}
-        kept_arrays = {name: trained[name] for name in kept_names if name in trained}
-        # A local tensor is never submitted, so it needs no noise, which would accumulate in it.
+        # What is never submitted needs no noise, which would accumulate in it.
+        exact = trained
         if len(arrays_before_noise) == len(trained):
-            for name, array in zip(trained, arrays_before_noise, strict=True):
-                if name in kept_arrays and model.get_role(name) == "local":
-                    kept_arrays[name] = array.numpy()
+            exact = dict(zip(trained, (it.numpy() for it in arrays_before_noise), strict=True))
+        _check_frozen_arrays(model, exact, [*skip, *reset])
+        own_names |= _list_names(model, "local")
+        statistics = _list_names(model, "statistic") if keep_statistics else set()
+        kept_arrays = {name: trained[name] for name in statistics & trained.keys()}
+        kept_arrays |= {name: exact[name] for name in own_names & exact.keys()}
+        for name in (own_names | _list_names(model, "frozen")) & trained.keys():
+            if name in own_names or trained[name].shape == model[name].shape:
+                trained[name] = model[name]
         # A score on the training rows must not stand in for a missing one on held-out rows.
         metrics = {name: metrics[name] for name in metrics.keys() - evaluated_names}
         metrics = {} if evaluation is None else metrics | evaluation
         metrics = _select_metrics(metrics, training_round.metric_ranges)
         try:
-            weights = _remove_rounding(model, arrays, _average_ties(model, trained))
-            receipts.append(training_round.submit(weights, metrics))
+            weights = _remove_rounding(model, arrays, _average_ties(model, trained), dtype_name)
+            receipts.append(training_round.submit(weights, metrics, **options))
         except InvalidTensorError:
             raise  # The client does not match the model, so every round would fail.
         except ProofgateError as error:
@@ -151,6 +169,20 @@ def _check_divergence(model: Model, trained: _Arrays) -> None:
             raise _NoResultError(f'diverged: tensor "{name}" is not finite in float32')
 
 
+def _list_names(model: Model, role: str) -> set[str]:
+    return {name for name in model if model.get_role(name) == role}
+
+
+def _check_frozen_arrays(model: Model, arrays: _Arrays, patterns: Sequence[str]) -> None:
+    names = (name for name in arrays if name in model and not matches_pattern(name, patterns))
+    if changed_names := [name for name in names if has_changed(model._matcher, name, arrays[name])]:
+        raise InvalidTensorError(
+            f"the Flower client has changed {format_names(changed_names)}, which the model has as"
+            " frozen. Pass these names to run_client as skip to keep the client's values, or as"
+            " reset to discard the changes in every round"
+        )
+
+
 def _average_ties(model: Model, trained: _Arrays) -> _Arrays:
     """Give all names of a tied tensor their mean. LocalDpMod adds other noise to each of them."""
     groups: dict[str, list[str]] = {}
@@ -166,20 +198,22 @@ def _average_ties(model: Model, trained: _Arrays) -> _Arrays:
     return averaged
 
 
-def _remove_rounding(model: Model, sent: _Arrays, trained: _Arrays) -> _Arrays:
+def _remove_rounding(
+    model: Model, sent: _Arrays, trained: _Arrays, dtype_name: str | None
+) -> _Arrays:
     """Add the client's change to `model` for each array that it got in float16 and has widened."""
     widened = {
         name: array
         for name, array in trained.items()
         if model.is_trained(name)
-        and sent[name].dtype == np.float16
         and sent[name].shape == array.shape
         and array.dtype in (np.float32, np.float64)
     }
-    dtypes = infer_training_dtypes(widened, sent.get)
+    dtypes = find_training_dtypes(widened, sent.get, dtype_name, refuses_constants=True)
     return trained | {
         name: array.astype("f8") - round_array(sent[name], dtypes.get(name, "F16")) + model[name]
         for name, array in widened.items()
+        if sent[name].dtype == np.float16
     }
 
 

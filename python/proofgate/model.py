@@ -9,10 +9,12 @@ from numpy.typing import NDArray
 
 from proofgate import _native
 from proofgate._kept import Origin
+from proofgate._keras_labels import check_labels_known
 from proofgate._lists import find_variances
 from proofgate._loading import Load, list_bank_loads, load_model
 from proofgate._matching import Matcher
-from proofgate._names import matches_pattern
+from proofgate._names import list_patterns, matches_pattern
+from proofgate._precision import parse_dtype
 from proofgate._provenance import check_base_hash, check_model_was_read, record_read
 from proofgate._sources import find_ties, list_positions, read_source
 from proofgate._submitting import encode_trained
@@ -88,20 +90,29 @@ class Model(Mapping[str, NDArray[Any]]):
         }
 
     def load_into(
-        self, module: Any, *, keep_statistics: bool = False, skip: Sequence[str] = ()
+        self,
+        module: Any,
+        *,
+        keep_statistics: bool = False,
+        skip: Sequence[str] = (),
+        is_new_base: bool | None = None,
     ) -> None:
         """Copy the model into a PyTorch module, a Keras model or a nested dict of arrays.
 
+        Tensors that the model declares local are never loaded or submitted, and can have any shape.
         After its first call a module keeps its own counters, and with `keep_statistics` also its
         running statistics, while they are finite and until the operator replaces the model. Tensors
         whose names match a pattern in `skip` are neither loaded nor submitted, and need to exist on
         one side only. Any other mismatch, a `skip` that matches nothing, and a tensor that the
         module cannot load or train raise `InvalidTensorError`.
 
+        `is_new_base` says whether the base of a PEFT module is another than at the last call. It is
+        needed only if both the parameters and the running statistics of that base have changed.
+
         If the module is sharded, as by FSDP2, every rank must make this call, and `submit` too.
         """
         load = load_model(
-            self._matcher, self._origin, module, keep_statistics, _list_patterns(skip)
+            self._matcher, self._origin, module, keep_statistics, list_patterns(skip), is_new_base
         )
         record_read(self._bank_key, self.hash)
         for key, earlier in list(self._loads.items()):
@@ -125,20 +136,25 @@ class Model(Mapping[str, NDArray[Any]]):
         else:
             self._native.write_file(path)
 
-    def _encode_trained(self, weights: Weights) -> list[EncodedTensor]:
+    def _encode_trained(self, weights: Weights, training_dtype: Any = None) -> list[EncodedTensor]:
         """Encode `weights` under the names of the model."""
+        dtype_name = parse_dtype(training_dtype)
         if weights is self:
-            return encode_trained(self._matcher, [], [], weights)
+            return encode_trained(self._matcher, [], [], weights, dtype_name)
         if isinstance(weights, Model):
             check_base_hash(weights.hash, self.hash)
         check_model_was_read(self._bank_key, self.hash)
         own_loads = list(self._loads.values())
         bank_loads = list_bank_loads(self._bank_key, self.hash, own_loads)
-        return encode_trained(self._matcher, own_loads, bank_loads, weights)
+        return encode_trained(self._matcher, own_loads, bank_loads, weights, dtype_name)
 
 
 def write_initial_model(
-    path: str | PathLike[str], weights: Weights, exclude: Sequence[str] = ()
+    path: str | PathLike[str],
+    weights: Weights,
+    exclude: Sequence[str] = (),
+    *,
+    roles: Mapping[str, str] | None = None,
 ) -> Model:
     """Write the safetensors file that an operator loads before round 1.
 
@@ -147,9 +163,15 @@ def write_initial_model(
     arrays are running statistics raises `InvalidTensorError`. Integer tensors are excluded from
     training, as is each name that matches a pattern in `exclude`. Quantized weights are left out:
     each bank loads those itself.
+
+    `roles` maps patterns to "shared", "frozen", "local", "statistic", "variance", "variance:MEAN"
+    or "tied:SOURCE", which docs/model-files.md defines. A tensor that needs one raises
+    `InvalidTensorError`: above all an embedding table, which must be "local" if it has a row per
+    customer or card.
     """
-    patterns = _list_patterns(exclude)
+    patterns, roles = list_patterns(exclude), roles or {}
     source = read_source(weights)
+    check_labels_known(source.labels)
     names = [name for name in source.tensors if name not in source.quantized_names]
     source.tensors = {name: source.read_value(name) for name in names}
     tensors = encode_initial_tensors(source.tensors)
@@ -157,11 +179,16 @@ def write_initial_model(
     statistics = source.moment_names
     if list(source.tensors) == list_positions(len(tensors)):
         arrays = [decode_tensor(*tensor) for tensor in tensors]
-        indices = find_variances(arrays, lambda index: matches_pattern(str(index), patterns))
+        indices = find_variances(
+            arrays, lambda index: matches_pattern(str(index), [*patterns, *roles])
+        )
         statistics = [(str(index - 1), str(index)) for index in indices if str(index) not in ties]
     native = _native.Model(
         tensors,
         excluded_patterns=patterns,
+        roles=list(roles.items()),
+        kinds={name: str(kind) for name, kind in source.kinds.items()},
+        labels=source.labels,
         excluded_names=source.frozen_names,
         parameter_names=source.parameter_names,
         buffer_names=source.buffer_names,
@@ -172,7 +199,3 @@ def write_initial_model(
     model = Model(native)
     model.save(path)
     return model
-
-
-def _list_patterns(patterns: Sequence[str]) -> list[str]:
-    return [patterns] if isinstance(patterns, str) else list(patterns)

@@ -10,22 +10,24 @@ use std::{
 use proofgate_client::write_output_file;
 use proofgate_core::Digest;
 use proofgate_model::{
-    Dtype, ImportOptions, Normalization, Spread, TensorRole, TensorView,
-    with_default_float_environment,
+    ImportOptions, Normalization, Spread, TensorRole, TensorView, with_default_float_environment,
 };
 use pyo3::{prelude::*, pybacked::PyBackedBytes, types::PyByteArray};
-use serde::{Deserialize, de::value::StrDeserializer};
+use serde::de::{DeserializeOwned, value::StrDeserializer};
 
 use crate::errors::{InvalidTensorError, convert_error};
 
 /// The name, the safetensors dtype, the shape and the row-major little-endian data.
 pub type Tensor<Data> = (String, String, Vec<usize>, Data);
 
+fn parse_variant<T: DeserializeOwned>(name: &str, text: &str) -> PyResult<T> {
+    T::deserialize(StrDeserializer::<serde::de::value::Error>::new(text))
+        .map_err(|error| InvalidTensorError::new_err(format!("tensor {name:?}: {error}")))
+}
+
 pub fn view_tensors(tensors: &[Tensor<PyBackedBytes>]) -> PyResult<Vec<TensorView<'_>>> {
     let views = tensors.iter().map(|(name, dtype, shape, data)| {
-        let dtype = Dtype::deserialize(StrDeserializer::<serde::de::value::Error>::new(dtype));
-        let dtype = dtype
-            .map_err(|error| InvalidTensorError::new_err(format!("tensor {name:?}: {error}")))?;
+        let dtype = parse_variant(name, dtype)?;
         Ok(TensorView::new(name, dtype, shape.clone(), data))
     });
     views.collect()
@@ -43,6 +45,9 @@ impl Model {
         py: Python<'_>,
         tensors: Vec<Tensor<PyBackedBytes>>,
         excluded_patterns: Vec<String>,
+        roles: Vec<(String, String)>,
+        kinds: BTreeMap<String, String>,
+        labels: BTreeMap<String, String>,
         excluded_names: BTreeSet<String>,
         parameter_names: BTreeSet<String>,
         buffer_names: BTreeSet<String>,
@@ -57,8 +62,15 @@ impl Model {
                 mean: Some(mean),
                 spread: Some(Spread::Variance(variance)),
             });
+        let roles = (roles.into_iter())
+            .map(|(pattern, role)| Ok((pattern, role.parse().map_err(convert_error)?)));
+        let kinds =
+            (kinds.iter()).map(|(name, kind)| Ok((name.clone(), parse_variant(name, kind)?)));
         let options = ImportOptions {
             excluded_patterns,
+            roles: roles.collect::<PyResult<_>>()?,
+            kinds: kinds.collect::<PyResult<_>>()?,
+            labels,
             excluded_names,
             parameter_names,
             buffer_names,
@@ -107,6 +119,14 @@ impl Model {
             TensorRole::Frozen => "frozen",
             TensorRole::Local => "local",
         })
+    }
+
+    fn is_declared_local(&self, name: &str) -> bool {
+        self.0.is_declared_local(name)
+    }
+
+    fn get_labels(&self) -> &BTreeMap<String, String> {
+        self.0.get_labels()
     }
 
     fn get_imported_dtype(&self, name: &str) -> Option<String> {

@@ -70,9 +70,9 @@ def create_cluster(tmp_path, run_clock):
     """Return a function that starts a paused cluster with the given initial weights."""
     with ExitStack() as stack:
 
-        def create(weights, bank_count=1, exclude=(), **settings):
+        def create(weights, bank_count=1, exclude=(), roles=None, **settings):
             model_path = tmp_path / "initial.safetensors"
-            proofgate.write_initial_model(model_path, weights, exclude)
+            proofgate.write_initial_model(model_path, weights, exclude, roles=roles)
             settings = {"duration": ROUND_DURATION, "min_participants": 1, **settings}
             # Without momentum, each round adds exactly the mean of its updates.
             training = {"optimizer": "fedavg", **settings.pop("training", {})}

@@ -63,7 +63,7 @@ def test_a_base_that_merging_has_rounded_gets_its_statistics_back(model, dtype):
     network.merge_adapter()
     network.unmerge_adapter()
     assert not layers[0].weight.equal(weight)
-    model.load_into(network)
+    model.load_into(network, is_new_base=False)
     assert layers[1].running_mean.equal(create_network().to(dtype).get_base_model()[1].running_mean)
 
 
@@ -78,7 +78,7 @@ def test_merging_into_a_unit_with_tiny_weights_is_no_other_base(tmp_path):
     network.train()(torch.randn(8, 16))
     network.merge_adapter()
     network.unmerge_adapter()
-    model.load_into(network)
+    model.load_into(network, is_new_base=False)
     assert not base[1].running_mean.any()
 
 
@@ -93,7 +93,7 @@ def test_a_base_that_was_narrowed_and_widened_gets_its_statistics_back(model, dt
         change_statistics(network).to(dtype).float()
         if is_merged:
             merge_and_unmerge_adapter(network)
-        model.load_into(network)
+        model.load_into(network, is_new_base=False)
         assert network.get_base_model()[1].running_mean.equal(expected)
 
 
@@ -104,11 +104,15 @@ def test_rounded_statistics_are_not_reported_as_trained(model, caplog, dtype):
     assert not caplog.messages
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a fine-tuned base")
-def test_known_issue_a_base_that_was_merged_while_narrowed_gets_its_statistics_back(model):
+def test_a_base_whose_parameters_and_statistics_have_changed_needs_a_decision(model):
     model.load_into(network := create_network())
     merge_and_unmerge_adapter(change_statistics(network).bfloat16())
-    model.load_into(network.float())
+    trained = network.float()(ROWS)
+    for _ in range(2):
+        with pytest.raises(proofgate.InvalidTensorError, match="running_mean.*is_new_base=False"):
+            model.load_into(network)
+    assert network(ROWS).equal(trained)
+    model.load_into(network, is_new_base=False)
     expected = create_network().get_base_model()[1].running_mean
     assert network.get_base_model()[1].running_mean.equal(expected)
 
@@ -119,14 +123,14 @@ def test_a_fine_tuned_base_with_bfloat16_values_keeps_its_statistics(model, firs
     layers = change_statistics(network).get_base_model()
     layers[2].weight.data.copy_((1.01 * layers[2].weight).bfloat16())
     expected = layers[1].running_mean.clone()
-    model.load_into(network)
+    model.load_into(network, is_new_base=True)
     assert layers[1].running_mean.equal(expected)
 
 
 def test_another_base_keeps_its_statistics(model):
     model.load_into(network := create_network())
     network.load_state_dict(create_network(1).state_dict())
-    model.load_into(network)
+    model.load_into(network, is_new_base=True)
     model.load_into(change_statistics(network))
     assert network(ROWS).equal(create_network(1)(ROWS))
 

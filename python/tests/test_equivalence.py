@@ -426,17 +426,19 @@ def test_a_16_bit_flower_client_that_changes_every_value_is_recognized(
     assert {tensor[1] for tensor in model._encode_trained(arrays)} == {expected}
 
 
-@pytest.mark.parametrize("values", [np.full(64, 1.0078125), np.arange(128, 192), np.arange(64) / 8])
+@pytest.mark.parametrize("values", [np.full(64, 1.5), np.arange(128, 192), np.arange(64) / 8])
 def test_constants_that_fit_16_bits_are_submitted_as_they_are(write_model, values):
     model = write_model({"weight": np.full(64, 0.3, "f4")})
     assert model._encode_trained({"weight": values.astype("f4")})[0][1] == "F32"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="three values can be constants")
-def test_known_issue_a_16_bit_flower_client_with_three_values_is_recognized(write_model):
+def test_three_values_that_fit_16_bits_need_their_dtype(write_model):
     model = write_model({"weight": np.array([0.1, 0.2, 0.3], "f4")})
-    weight = (torch.tensor(model["weight"]).bfloat16() + 1).float().numpy()
-    assert model._encode_trained({"weight": weight})[0][1] == "BF16"
+    weights = {"weight": (torch.tensor(model["weight"]).bfloat16() + 1).float().numpy()}
+    with pytest.raises(proofgate.InvalidTensorError, match='"weight".*pass training_dtype'):
+        model._encode_trained(weights)
+    for dtype, expected in [(torch.bfloat16, "BF16"), ("float32", "F32"), (np.float16, "F16")]:
+        assert model._encode_trained(weights, dtype)[0][1] == expected
 
 
 def test_a_list_with_a_layer_normalization_without_an_offset_is_accepted(write_model):

@@ -326,3 +326,46 @@ def test_a_mod_that_needs_the_noise_of_a_server_is_named(tmp_path, module_name, 
     app = create_echo_app([], [getattr(importlib.import_module(module_name), name)])
     with pytest.raises(proofgate.ProofgateError, match=f"{name}.*clipping_norm"):
         run_client(bank, app)
+
+
+def test_a_changed_frozen_array_is_refused_unless_it_is_skipped_or_reset(tmp_path):
+    class Client(IndexClient):
+        def fit(self, parameters, config):
+            received.append(parameters[1].item())
+            return super().fit(parameters, config)
+
+    model = proofgate.write_initial_model(tmp_path / "model", [np.zeros(1)] * 2, "1")
+    run = partial(run_client, ScriptedBank(model, [None]), Client(), train_config={"step": 1})
+    for options, expected in [({"skip": "1"}, [0, 1]), ({"reset": "1"}, [0, 0])]:
+        received = []
+        assert len(run(**options)) == 2 and received == expected
+    with pytest.raises(proofgate.InvalidTensorError, match='changed "1".*skip.*reset'):
+        run()
+
+
+def test_a_local_array_stays_with_the_client(tmp_path):
+    class Client(NumPyClient):
+        def fit(self, parameters, config):
+            received.append(parameters[1].tolist())
+            return [parameters[0], np.append(parameters[1], 7)], 1, {}
+
+    received, roles = [], {"1": "local"}
+    model = proofgate.write_initial_model(tmp_path / "model", [np.zeros(1)] * 2, roles=roles)
+    run_client(bank := ScriptedBank(model, [None, None]), Client())
+    assert received == [[0], [0, 7], [0, 7, 7]]
+    np.testing.assert_equal(bank.submissions, [dict(model)] * 3)
+
+
+def test_a_small_16_bit_client_declares_its_dtype(create_cluster):
+    class Client(NumPyClient):
+        def fit(self, parameters, config):
+            return [(torch.tensor(parameters[0]).bfloat16() + 0.125).float().numpy()], 1, {}
+
+    cluster = create_cluster([np.array([0.2501], "f4")], bank_count=2)
+    cluster.open_rounds(1)
+    with pytest.raises(proofgate.InvalidTensorError, match="pass training_dtype"):
+        run_client(cluster.open_bank(1), Client(), round_count=1)
+    (receipt,) = run_client(
+        cluster.open_bank(2), Client(), round_count=1, training_dtype="bfloat16"
+    )
+    assert receipt.clipping.original_l2_norm == 0.125

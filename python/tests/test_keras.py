@@ -1,5 +1,7 @@
 """The roles of Keras variables, and models that match by position. These tests need no cluster."""
 
+from functools import partial
+
 import keras
 import numpy as np
 import proofgate
@@ -14,7 +16,7 @@ ROWS = np.linspace(-2, 2, 32, dtype="f4").reshape(8, 4)
 
 @pytest.fixture
 def write_model(tmp_path):
-    return lambda *arguments: proofgate.write_initial_model(tmp_path / "model", *arguments)
+    return partial(proofgate.write_initial_model, tmp_path / "model")
 
 
 def create_model(*layers):
@@ -116,25 +118,32 @@ def test_the_functions_that_have_embedded_a_normalization_are_traced_again(write
     assert network.predict_function is None
 
 
-def train_with_zero_scale(write_model, scale_name):
-    """Return the weights of a float8 network that has trained a model whose `scale_name` is 0."""
-    initial, network = (create_model(keras.layers.Dense(4, "relu")) for _ in range(2))
-    for each in (initial, network):
-        each.layers[0].quantize("float8")
-    getattr(initial.layers[0], scale_name).assign(0)
-    write_model(initial).load_into(network)
-    network.compile("sgd", "mse")
-    network.train_on_batch(np.zeros_like(ROWS), ROWS[:, :1])
-    return np.concatenate([array.ravel() for array in network.get_weights()])
+def create_float8_model():
+    network = create_model(keras.layers.Dense(4, "relu"))
+    network.layers[0].quantize("float8")
+    return network
 
 
-def test_a_float8_gradient_scale_of_zero_does_not_make_training_diverge(write_model):
-    assert np.isfinite(train_with_zero_scale(write_model, "outputs_grad_scale")).all()
+FLOAT8_PATTERNS = ["*_scale", "*_amax_history"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="scales are rounded like weights")
-def test_known_issue_a_float8_input_scale_of_zero_does_not_make_training_diverge(write_model):
-    assert np.isfinite(train_with_zero_scale(write_model, "inputs_scale")).all()
+@pytest.mark.parametrize(
+    "roles", [{}, {"*": "shared"}, dict.fromkeys(FLOAT8_PATTERNS, "statistic")]
+)
+def test_float8_scales_are_not_averaged(write_model, roles):
+    with pytest.raises(proofgate.InvalidTensorError, match='inputs_scale.*float8.*"local"'):
+        write_model(create_float8_model(), roles=roles)
+
+
+def test_a_float8_layer_with_local_scales_trains_on_tiny_inputs(write_model):
+    model = write_model(create_float8_model(), roles=dict.fromkeys(FLOAT8_PATTERNS, "local"))
+    (network := create_float8_model()).compile("sgd", "mse")
+    for _ in range(3):
+        model.load_into(network)
+        network.train_on_batch(ROWS * 1e-4, ROWS[:, :1])
+        assert np.isfinite(network.predict_on_batch(ROWS * 1e-4)).all()
+    assert 0 < network.layers[0].inputs_scale.numpy() < 1e-5
+    assert len(model._encode_trained(network)) == 4
 
 
 def test_layers_in_another_order_are_refused(write_model):
@@ -170,11 +179,71 @@ def test_layers_with_explicit_numbers_in_another_order_are_refused_unless_skippe
     model.load_into(network, skip="*/tower_?/*")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="all names and shapes match")
-def test_known_issue_unnamed_layers_in_another_order_are_refused(write_model):
-    model = write_model(create_model(Towers({0: None, 1: None})))
-    with pytest.raises(proofgate.InvalidTensorError):
-        model.load_into(create_model(Towers({1: None, 0: None})))
+@pytest.mark.parametrize("names", [(None, None), ("dense_1", "dense_2")])
+def test_unnamed_layers_in_a_list_are_refused(write_model, names):
+    network = create_model(Towers(dict(enumerate(names))))
+    model = write_model(create_model(Towers({0: "payer", 1: "payee"})))
+    for call in (write_model, model.load_into):
+        with pytest.raises(proofgate.InvalidTensorError, match="kernel.*give each layer.*a name"):
+            call(network)
+
+
+class Attributes(keras.layers.Layer):
+    """Computes the same function whichever of its two attributes it creates first."""
+
+    def __init__(self, keys, has_sublayers):
+        super().__init__()
+        for key in keys:
+            child = keras.layers.Dense(4) if has_sublayers else self.add_weight(shape=(4,))
+            setattr(self, key, child)
+
+    def call(self, rows):
+        payer, payee = (it(rows) if callable(it) else it * rows for it in (self.payer, self.payee))
+        return payer - payee
+
+
+def create_sum_of_towers(keys, has_submodels):
+    inputs = {key: keras.Input((2,)) for key in ("payer", "payee")[: 2 - has_submodels]}
+
+    def apply_tower(key):
+        if not has_submodels:
+            return keras.layers.Dense(4)(inputs[key])
+        tower = keras.Model(rows := keras.Input((2,)), keras.layers.Dense(4)(rows), name=key)
+        return tower(inputs["payer"])
+
+    return keras.Model(list(inputs.values()), keras.layers.Add()([*map(apply_tower, keys)]))
+
+
+@pytest.mark.filterwarnings("ignore:.*build")
+@pytest.mark.parametrize("option", [False, True])
+@pytest.mark.parametrize("is_functional", [False, True])
+def test_like_layers_match_by_their_attribute_or_their_inputs(write_model, is_functional, option):
+    def create_network(*keys):
+        if is_functional:
+            return create_sum_of_towers(keys, option)
+        return create_model(Attributes(keys, option))
+
+    model = write_model(initial := create_network("payer", "payee"))
+    model.load_into(network := create_network("payer", "payee"))
+    np.testing.assert_equal(network.get_weights(), initial.get_weights())
+    with pytest.raises(proofgate.InvalidTensorError, match="is at the position of"):
+        model.load_into(create_network("payee", "payer"))
+
+
+def test_like_layers_may_have_a_name_on_one_side_only(write_model):
+    def create_network(name):
+        rows = keras.Input((4,))
+        return keras.Model(rows, keras.layers.Dense(4, name=name)(keras.layers.Dense(4)(rows)))
+
+    class Stack(keras.Sequential):
+        def __init__(self, name):
+            super().__init__(create_network(name).layers)
+
+    for create in (create_network, Stack):
+        for names in (["head", None], [None, "head"]):
+            initial, network = map(create, names)
+            write_model(initial).load_into(network)
+            assert network(ROWS).equal(initial(ROWS))
 
 
 class LegacyTowers(Towers):
@@ -189,8 +258,8 @@ class LegacyTowers(Towers):
         return sorted(super().weights, key=lambda variable: not variable.trainable)
 
 
-def create_frozen_towers(names, frozen_indices, layer_class=LegacyTowers):
-    network = create_model(layer := layer_class(dict(enumerate(names))))
+def create_frozen_towers(names, frozen_indices):
+    network = create_model(layer := LegacyTowers(dict(enumerate(names))))
     for index in frozen_indices:
         layer.towers[index].trainable = False
     return network
@@ -198,28 +267,15 @@ def create_frozen_towers(names, frozen_indices, layer_class=LegacyTowers):
 
 @pytest.mark.parametrize("initial_indices", [[], [0], [1], [0, 1]], ids=str)
 @pytest.mark.parametrize("own_indices", [[], [0], [1], [0, 1]], ids=str)
-def test_a_numbered_layer_that_freezing_has_moved_is_refused(
-    write_model, initial_indices, own_indices
-):
-    model = write_model(initial := create_frozen_towers(["dense", "dense_1"], initial_indices))
-    network = create_frozen_towers(["dense_9", "dense_10"], own_indices)
+def test_a_layer_that_freezing_has_moved_is_refused(write_model, initial_indices, own_indices):
+    model = write_model(initial := create_frozen_towers(["payer", "payee"], initial_indices))
+    network = create_frozen_towers(["payer", "payee"], own_indices)
     if (initial_indices == [0]) != (own_indices == [0]):
         with pytest.raises(proofgate.InvalidTensorError, match="freeze the same"):
             model.load_into(network)
     else:
         model.load_into(network)
         assert network(ROWS).equal(initial(ROWS))
-
-
-@pytest.mark.parametrize(
-    ("layer_class", "frozen_indices"),
-    [(Towers, [0]), (Towers, [1]), (LegacyTowers, []), (LegacyTowers, [0, 1])],
-)
-def test_numbers_may_differ_where_freezing_moves_no_layer(write_model, layer_class, frozen_indices):
-    initial = create_frozen_towers(["dense_4", "dense"], frozen_indices, layer_class)
-    network = create_frozen_towers(["dense", "dense_1"], frozen_indices, layer_class)
-    write_model(initial).load_into(network)
-    assert network(ROWS).equal(initial(ROWS))
 
 
 def test_numbered_layers_may_be_created_in_another_order(write_model):
@@ -258,15 +314,16 @@ def test_the_variance_of_a_wrapped_jax_module_is_a_variance(write_model, shape, 
         write_model(network)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only mean and var are paired")
-def test_known_issue_the_variance_of_a_wrapped_haiku_module_is_a_variance(write_model):
+def test_other_state_of_a_wrapped_module_needs_a_role(write_model):
     network = create_model(layer := JaxLayer())
     moments = layer.state.pop("batch_stats")["BatchNorm_0"]
     for key, variable in moments.items():
         layer.state[f"batch_norm/~/{key}_ema"] = {"average": variable}
-    moments["var"].assign(np.full(4, -1.0))
-    with pytest.raises(proofgate.InvalidTensorError, match="variance"):
+    mean, variance = (variable.path for variable in moments.values())
+    with pytest.raises(proofgate.InvalidTensorError, match=f'{variance}.*Declare it "variance"'):
         write_model(network)
+    model = write_model(network, roles={variance: f"variance:{mean}"})
+    assert model._native.list_spread_names() == [variance] and model.get_role(mean) == "statistic"
 
 
 @pytest.mark.parametrize(("is_trainable", "role"), [(True, "statistic"), (False, "frozen")])
@@ -334,7 +391,7 @@ def test_a_frozen_variable_that_a_callback_assigns_is_refused_unless_skipped(wri
     model.load_into(network)
     assert len(encode_weights()) == 2
     increment_variable(layer.factor)
-    with pytest.raises(proofgate.InvalidTensorError, match="factor.*frozen.*skip.*running_"):
+    with pytest.raises(proofgate.InvalidTensorError, match="factor.*frozen.*skip.*statistic"):
         encode_weights()
     expected = layer.factor.numpy().copy()
     model.load_into(network, skip="*/factor")
@@ -342,8 +399,7 @@ def test_a_frozen_variable_that_a_callback_assigns_is_refused_unless_skipped(wri
     assert len(encode_weights()) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the module is unknown")
-def test_known_issue_a_changed_frozen_variable_is_refused_without_load_into(write_model):
+def test_a_changed_frozen_variable_is_refused_without_load_into(write_model):
     network = create_model(layer := Projection((4,), "factor", is_parameter=False))
     model = write_model(network)
     network.set_weights(list(model.values()))
@@ -352,9 +408,10 @@ def test_known_issue_a_changed_frozen_variable_is_refused_without_load_into(writ
         model._encode_trained(network.get_weights())
 
 
-def test_a_running_variable_that_a_callback_assigns_is_submitted(write_model):
-    network = create_model(layer := Projection((4,), "running_factor", is_parameter=False))
-    model = write_model(network)
+@pytest.mark.parametrize(("name", "roles"), [("running_factor", {}), ("a", {"*/a": "statistic"})])
+def test_a_statistic_that_a_callback_assigns_is_submitted(write_model, name, roles):
+    network = create_model(layer := Projection((4,), name, is_parameter=False))
+    model = write_model(network, roles=roles)
     model.load_into(network)
     increment_variable(layer.factor)
     submitted = {tensor[0]: decode_tensor(*tensor) for tensor in model._encode_trained(network)}

@@ -118,7 +118,9 @@ def test_the_means_of_metrics_are_certified(create_cluster, caplog):
 def test_a_compact_step_keeps_ties_and_statistics(create_cluster, join_round, caplog):
     network = nn.Sequential(nn.Embedding(5000, 4), nn.BatchNorm1d(4), nn.Linear(4, 5000))
     network[2].weight = network[0].weight
-    training_round = join_round(create_cluster(network, training={"step_bits": 4}))
+    training_round = join_round(
+        create_cluster(network, roles={"0.weight": "shared"}, training={"step_bits": 4})
+    )
     network[0].weight.data += torch.linspace(-0.007, 0.007, 4)
     network[1].running_var += 0.5
     training_round.submit(network)

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use safetensors::tensor::Metadata;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{Dtype, ModelError, Normalization};
@@ -12,7 +12,9 @@ use crate::{Dtype, ModelError, Normalization};
 const FORMAT_KEY: &str = "format";
 const DTYPES_KEY: &str = "proofgate.dtypes";
 const EXCLUDED_KEY: &str = "proofgate.excluded";
+const LABELS_KEY: &str = "proofgate.labels";
 const ORDER_KEY: &str = "proofgate.order";
+const ROLES_KEY: &str = "proofgate.roles";
 const STATISTICS_KEY: &str = "proofgate.statistics";
 const TIED_KEY: &str = "proofgate.tied";
 const VERSION_KEY: &str = "proofgate.version";
@@ -22,8 +24,17 @@ const VERSION_KEY: &str = "proofgate.version";
 pub(crate) enum Version {
     /// Records only the excluded names, among which are the running statistics.
     One,
+    /// Stored as version 3 if it has roles or labels.
     #[default]
     Two,
+}
+
+/// The declared role of an excluded tensor. Of two tied tensors, the greater one applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub(crate) enum ExcludedRole {
+    Frozen,
+    Local,
 }
 
 /// The tensor layout conventions that loaders distinguish by the `format` key.
@@ -66,6 +77,10 @@ pub(crate) struct Annotations {
     /// The imported dtype of each tensor that was converted to `F32`.
     pub dtypes: BTreeMap<String, Dtype>,
     pub excluded: BTreeSet<String>,
+    /// The excluded tensors whose role was declared.
+    pub roles: BTreeMap<String, ExcludedRole>,
+    /// What distinguishes a tensor from others of its shape, if they are matched by position.
+    pub labels: BTreeMap<String, String>,
     /// The tensors in the framework's order, as indices into the sorted names. Empty if unknown.
     pub order: Vec<usize>,
     pub statistics: BTreeSet<Normalization>,
@@ -79,10 +94,10 @@ impl Annotations {
         let version = match get_value(header, VERSION_KEY) {
             None => return Ok(None),
             Some("1") => Version::One,
-            Some("2") => Version::Two,
+            Some("2" | "3") => Version::Two,
             Some(version) => {
                 return Err(ModelError::NotCanonical(format!(
-                    r#"{VERSION_KEY} is {version:?}, expected "1" or "2""#
+                    r#"{VERSION_KEY} is {version:?}, expected "1", "2" or "3""#
                 )));
             }
         };
@@ -98,13 +113,17 @@ impl Annotations {
             annotations.statistics = read_json(header, STATISTICS_KEY, "array of layers")?;
             annotations.tied = read_json(header, TIED_KEY, "object of names")?;
         }
+        if get_value(header, VERSION_KEY) == Some("3") {
+            annotations.labels = read_json(header, LABELS_KEY, "object of labels")?;
+            annotations.roles = read_json(header, ROLES_KEY, "object of roles")?;
+        }
         Ok(Some(annotations))
     }
 
     /// Returns the canonical JSON object, whose keys are sorted.
     pub fn encode(&self) -> String {
         let excluded = (EXCLUDED_KEY, write_json(&self.excluded));
-        let metadata = match self.version {
+        let mut metadata = match self.version {
             Version::One => BTreeMap::from([excluded, (VERSION_KEY, "1".into())]),
             Version::Two => BTreeMap::from([
                 (FORMAT_KEY, self.framework.get_name().into()),
@@ -116,6 +135,13 @@ impl Annotations {
                 (VERSION_KEY, "2".into()),
             ]),
         };
+        if !(self.labels.is_empty() && self.roles.is_empty()) {
+            metadata.extend([
+                (LABELS_KEY, write_json(&self.labels)),
+                (ROLES_KEY, write_json(&self.roles)),
+                (VERSION_KEY, "3".into()),
+            ]);
+        }
         json!(metadata).to_string()
     }
 }

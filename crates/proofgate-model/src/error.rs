@@ -16,8 +16,19 @@ pub enum ModelError {
     InvalidOptimizerState(String),
     #[error("invalid compact step: {0}")]
     InvalidCompactStep(String),
-    #[error("exclusion pattern {pattern:?} matches no tensor")]
+    #[error("pattern {pattern:?} matches no tensor")]
     UnmatchedPattern { pattern: String },
+    #[error(
+        "the role {0:?} is unknown, expected shared, frozen, local, statistic, variance, variance:MEAN or tied:SOURCE"
+    )]
+    UnknownRole(String),
+    #[error(
+        "no suitable role is declared for {names:?}. {reason}: pass roles={{PATTERN: ROLE}} to write_initial_model, or --role PATTERN=ROLE on the command line"
+    )]
+    UndeclaredRole {
+        names: Vec<String>,
+        reason: &'static str,
+    },
     #[error("tensor name {name:?} is reserved by the safetensors format")]
     ReservedName { name: String },
     #[error("tensor {name:?} occurs more than once")]
@@ -61,7 +72,7 @@ pub enum ModelError {
     },
     #[error("tensor {name:?} differs from {source_name:?}, to which the model ties it")]
     UntiedTensor { name: String, source_name: String },
-    #[error("tensor {name:?} is marked more than once as excluded, a statistic or a tied copy")]
+    #[error("tensor {name:?} is marked more than once, with different roles")]
     ConflictingRole { name: String },
     #[error("update has the value {value} at index {index}, expected a finite value")]
     NonFiniteUpdate { index: usize, value: f32 },

@@ -166,8 +166,12 @@ fn create_entry(tensor: &TensorView, is_excluded: bool) -> Result<Entry, ModelEr
 }
 
 fn check_annotations(entries: &[Entry], annotations: &Annotations) -> Result<(), ModelError> {
-    for name in annotations.excluded.iter().chain(annotations.dtypes.keys()) {
+    let keys = annotations.dtypes.keys().chain(annotations.labels.keys());
+    for name in annotations.excluded.iter().chain(keys) {
         find_index(entries, name)?;
+    }
+    if let Some(name) = (annotations.roles.keys()).find(|it| !annotations.excluded.contains(*it)) {
+        return Err(ModelError::ConflictingRole { name: name.clone() });
     }
     for (name, &dtype) in &annotations.dtypes {
         if !matches!(dtype, Dtype::F64 | Dtype::F16 | Dtype::BF16) {

@@ -10,6 +10,7 @@ mod block_step;
 mod canonical;
 mod compact_step;
 mod constant_inputs;
+mod declaration;
 mod error;
 mod float_environment;
 mod foreign_format;
@@ -39,6 +40,7 @@ mod step_source;
 mod tensor;
 
 pub use compact_step::CompactStep;
+pub use declaration::{Declaration, TensorKind};
 pub use error::{ModelError, SettingsError};
 pub use float_environment::with_default_float_environment;
 pub use histogram::NormBin;

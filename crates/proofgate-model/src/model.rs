@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::annotations::{Annotations, Version};
+use crate::annotations::{Annotations, ExcludedRole, Version};
 use crate::hashed_bytes::HashedBytes;
 use crate::layout::{Entry, Layout, UpdateRule};
 use crate::normalization::{find_normalizations, is_batch_statistic, is_running, split_name};
@@ -33,7 +33,8 @@ pub enum TensorRole {
     Statistic,
     /// Excluded from training. Every bank uses the initial value.
     Frozen,
-    /// An excluded counter or running statistic. Each bank continues from the initial value.
+    /// Each bank has its own: a tensor that is declared local, or an excluded counter or running
+    /// statistic, which starts from the initial value.
     Local,
 }
 
@@ -120,8 +121,23 @@ impl Model {
         &self.layout.annotations.tied
     }
 
+    /// Returns the label of each tensor that has one; see [`crate::ImportOptions::labels`].
+    pub fn get_labels(&self) -> &BTreeMap<String, String> {
+        &self.layout.annotations.labels
+    }
+
+    /// Returns true if the tensor called `name` is neither loaded nor submitted by any bank.
+    pub fn is_declared_local(&self, name: &str) -> bool {
+        self.layout.annotations.roles.get(name) == Some(&ExcludedRole::Local)
+    }
+
     /// Returns the role of the tensor called `name`.
     pub fn get_role(&self, name: &str) -> Result<TensorRole, ModelError> {
+        match self.layout.annotations.roles.get(name) {
+            Some(ExcludedRole::Frozen) => return Ok(TensorRole::Frozen),
+            Some(ExcludedRole::Local) => return Ok(TensorRole::Local),
+            None => {}
+        }
         let entry = &self.layout.entries[self.layout.find_index(name)?];
         let tensor = self.view_entry(entry);
         // Stacked layers of Flax NNX have one `count` per layer for each random stream.

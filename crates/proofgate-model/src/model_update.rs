@@ -164,7 +164,9 @@ impl Model {
                     name: entry.name.clone(),
                 });
             }
-            entry.check_shape(&tensor.shape)?;
+            if !self.is_declared_local(&entry.name) {
+                entry.check_shape(&tensor.shape)?;
+            }
         }
         // A model can store a tied tensor under one name, while the framework exports it under all.
         for tensor in unknown_tensors {

@@ -4,7 +4,7 @@ use std::{fs, io::Read, path::Path};
 
 use anyhow::{Context, ensure};
 use proofgate_client::write_output_file;
-use proofgate_model::Model;
+use proofgate_model::{Declaration, ImportOptions, Model};
 
 use crate::checkpoint::read_checkpoint;
 
@@ -13,6 +13,22 @@ const MAX_HEADER_BYTES: u64 = 100_000_000;
 /// The bytes that are read of a file in another format, to name that format.
 const FORMAT_DETECTION_BYTES: u64 = 4_096;
 
+/// What an operator declares about the tensors of the argument `model`.
+#[derive(clap::Args, Default, PartialEq)]
+pub struct RoleOptions {
+    /// Do not train the tensors whose whole name matches (* and ? are wildcards); repeatable. Integer tensors are always excluded
+    #[arg(long = "exclude", value_name = "PATTERN", requires = "model")]
+    excluded_patterns: Vec<String>,
+    /// Declare the matching tensors shared, frozen, local, statistic, variance, variance:MEAN or tied:SOURCE; repeatable. An embedding table needs a role
+    #[arg(long = "role", value_name = "PATTERN=ROLE", requires = "model", value_parser = parse_role)]
+    tensor_roles: Vec<(String, Declaration)>,
+}
+
+fn parse_role(text: &str) -> anyhow::Result<(String, Declaration)> {
+    let (pattern, role) = text.rsplit_once('=').context("expected PATTERN=ROLE")?;
+    Ok((pattern.into(), role.parse()?))
+}
+
 /// Reads the file at `path`.
 pub fn read_bytes(path: &Path) -> anyhow::Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
@@ -20,7 +36,7 @@ pub fn read_bytes(path: &Path) -> anyhow::Result<Vec<u8>> {
 
 /// Reads the safetensors file at `path`, which may be a pipe. Memory for the tensors is allocated only
 /// after the header has shown that they are within the limits of a model.
-pub fn read_model_file(path: &Path, excluded_patterns: &[String]) -> anyhow::Result<Vec<u8>> {
+pub fn read_model_file(path: &Path, options: &ImportOptions) -> anyhow::Result<Vec<u8>> {
     let describe_failure = || format!("cannot read {}", path.display());
     let file = fs::File::open(path).with_context(describe_failure)?;
     let append_bytes = |bytes: &mut Vec<u8>, byte_count| {
@@ -32,8 +48,8 @@ pub fn read_model_file(path: &Path, excluded_patterns: &[String]) -> anyhow::Res
     let header_length = (bytes.first_chunk().copied().map(u64::from_le_bytes))
         .filter(|&length| length <= MAX_HEADER_BYTES);
     append_bytes(&mut bytes, header_length.unwrap_or(FORMAT_DETECTION_BYTES))?;
-    let expected = Model::check_limits(&bytes, excluded_patterns)
-        .with_context(|| path.display().to_string())?;
+    let expected =
+        Model::check_limits(&bytes, options).with_context(|| path.display().to_string())?;
     let metadata = file.metadata().with_context(describe_failure)?;
     ensure!(
         !metadata.is_file() || metadata.len() == expected,
@@ -49,12 +65,14 @@ pub fn read_model_file(path: &Path, excluded_patterns: &[String]) -> anyhow::Res
 }
 
 /// Creates an initial model from the safetensors file at `path`.
-pub fn import_model(path: &Path, excluded_patterns: &[String]) -> anyhow::Result<Model> {
-    Model::import(
-        &read_checkpoint(path, |path| read_model_file(path, excluded_patterns))?,
-        excluded_patterns,
-    )
-    .with_context(|| path.display().to_string())
+pub fn import_model(path: &Path, roles: &RoleOptions) -> anyhow::Result<Model> {
+    let options = ImportOptions {
+        excluded_patterns: roles.excluded_patterns.clone(),
+        roles: roles.tensor_roles.clone(),
+        ..ImportOptions::default()
+    };
+    let file = read_checkpoint(path, |path| read_model_file(path, &options))?;
+    Model::import_with(&file, &options).with_context(|| path.display().to_string())
 }
 
 /// See [`write_output_file`].

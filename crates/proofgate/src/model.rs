@@ -59,7 +59,7 @@ impl ModelCommand {
 
 /// Reads the file of a `--base` option.
 pub fn read_base_model(path: &Path) -> anyhow::Result<Model> {
-    Model::decode(read_model_file(path, &[])?.into()).with_context(|| {
+    Model::decode(read_model_file(path, &Default::default())?.into()).with_context(|| {
         format!(
             "--base {} is not a file from `proofgate model get`",
             path.display()

@@ -142,8 +142,8 @@ fn decode_refuses_other_encodings() {
     for (old, new, expected) in [
         (
             r#"version":"1""#,
-            r#"version":"3""#,
-            r#"proofgate.version is "3""#,
+            r#"version":"4""#,
+            r#"proofgate.version is "4""#,
         ),
         (
             r#""dtype":"F32","shape":[0]"#,

@@ -3,9 +3,9 @@
 mod block_step;
 mod coarse_steps;
 mod compact_step;
+mod declarations;
 mod encoding;
 mod levels;
-mod privacy;
 mod quantization;
 mod report;
 mod roles;

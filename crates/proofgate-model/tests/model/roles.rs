@@ -244,14 +244,3 @@ fn separate_copies_are_rounded_alike_while_they_are_trained_alike() {
     assert!((30..70).contains(&values[..100].iter().sum::<i16>()));
     assert!((-70..-30).contains(&values[100..200].iter().sum::<i16>()));
 }
-
-/// A file without metadata stores a tied tensor as it stores two layers that start equal.
-#[test]
-#[should_panic(expected = "known issue: clones count twice")]
-fn known_issue_clones_of_a_tied_tensor_count_once_in_the_norm() {
-    let create_clones = |value| ["a", "b"].map(|name| create_vector(name, &[value]));
-    let model = Model::from_tensors(&create_clones(1.0), &[]).unwrap();
-    let update = model.compute_update(&create_clones(2.0)).unwrap();
-    let squared_norm: f32 = update.weights.iter().map(|value| value * value).sum();
-    assert_eq!(squared_norm, 1.0, "known issue: clones count twice");
-}

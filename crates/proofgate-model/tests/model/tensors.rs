@@ -209,7 +209,11 @@ fn create_header(tensors: &[(&str, Dtype, usize)]) -> (Vec<u8>, usize) {
 
 #[test]
 fn the_header_shows_whether_a_model_exceeds_a_limit() {
-    let check = |tensors: &[_]| Model::check_limits(&create_header(tensors).0, &["base".into()]);
+    let options = proofgate_model::ImportOptions {
+        excluded_patterns: vec!["base".into()],
+        ..Default::default()
+    };
+    let check = |tensors: &[_]| Model::check_limits(&create_header(tensors).0, &options);
     let (weights, base) = (
         ("weights", Dtype::BF16, MAX_DIMENSION),
         ("base", Dtype::F32, 1 << 30),

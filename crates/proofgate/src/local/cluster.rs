@@ -43,9 +43,8 @@ struct ContentOptions {
     /// The initial model, as a safetensors file
     #[arg(long, value_name = "FILE", conflicts_with = "dimension")]
     model: Option<PathBuf>,
-    /// A pattern for tensors of the model that are not trained; may be repeated
-    #[arg(long, value_name = "PATTERN", requires = "model")]
-    exclude: Vec<String>,
+    #[command(flatten)]
+    roles: crate::files::RoleOptions,
     /// The length of an initial model of zeros [default: 4096]
     #[arg(long)]
     dimension: Option<usize>,
@@ -105,7 +104,7 @@ impl ContentOptions {
             )?;
         }
         if let Some(path) = &self.model {
-            specification.model = crate::files::import_model(path, &self.exclude)?;
+            specification.model = crate::files::import_model(path, &self.roles)?;
         }
         Ok(ClusterSpecification {
             coordinator_addresses: self.coordinator_addresses,

@@ -15,7 +15,7 @@ use proofgate_model::{Model, OptimizerState, TensorRole};
 use super::Plan;
 use crate::{
     export::read_exported_model,
-    files::{import_model, read_bytes},
+    files::{RoleOptions, import_model, read_bytes},
     history::format_time,
     output::print_line,
     report::format_report,
@@ -25,9 +25,8 @@ use crate::{
 pub struct ModelOptions {
     /// A safetensors file
     model: PathBuf,
-    /// Do not train the tensors whose whole name matches (* and ? are wildcards); repeatable. Integer tensors are always excluded
-    #[arg(long = "exclude", value_name = "PATTERN")]
-    excluded_patterns: Vec<String>,
+    #[command(flatten)]
+    roles: RoleOptions,
     /// The optimizer state to continue from, as `export` writes it
     #[arg(long, value_name = "FILE")]
     optimizer_state: Option<PathBuf>,
@@ -63,7 +62,7 @@ pub struct CheckpointOptions {
 
 impl ModelOptions {
     pub fn read_model(&self) -> anyhow::Result<(Model, OptimizerState)> {
-        let model = import_model(&self.model, &self.excluded_patterns)?;
+        let model = import_model(&self.model, &self.roles)?;
         let optimizer_state = match &self.optimizer_state {
             Some(path) => OptimizerState::decode(read_bytes(path)?.into())
                 .with_context(|| path.display().to_string())?,
@@ -134,6 +133,7 @@ pub async fn load_model(
         let description = match model.get_role(&tensor.name)? {
             TensorRole::Trained => continue,
             TensorRole::Statistic => "averaged as a running statistic",
+            _ if model.is_declared_local(&tensor.name) => "local to each bank",
             TensorRole::Frozen | TensorRole::Local => "excluded from training",
         };
         print_line(format_args!("{description}: {}", quote_text(&tensor.name)))?;

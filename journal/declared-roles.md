@@ -1,0 +1,36 @@
+# The operator declares what a tensor is
+
+## Problem
+
+Seven bugs had one cause: the package inferred a tensor's meaning from its name, its position or its values, and a wrong inference was silent. They were [swapped Keras layers](bugs/keras-variables-are-swapped.md), [embedding tables](bugs/models-reveal-records.md),
+[float8 scales](bugs/float8-scale-is-published-as-zero.md), [wrapped variances](bugs/flax-layer-publishes-negative-variance.md), [frozen state](bugs/keras-state-keeps-initial-value.md), [a PEFT base](bugs/base-statistics-drift-under-an-adapter.md) and [clones](bugs/clones-count-twice.md).
+Each earlier fix had refined the inference, and several caused regressions.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Declare every tensor | Every existing program breaks, for layers whose role was never wrong |
+| Refine each inference again | No rule separates the last cases: both readings have the same names and values |
+| **Infer what is clear, and refuse the rest until it is declared** | Chosen. One argument, `roles`, and one option, `--role`, checked in the model crate for Python and the command line alike |
+
+## Decisions
+
+- **A local tensor is never loaded,** not even once, as counters are. A bank that restarts from its checkpoint would otherwise lose its table at the first `load_into`. It can then also have any number of rows.
+- **The file keeps a local tensor's initial values.** Flower clients and `load_state_dict` need every array, and two tables of zeros would never train.
+- **`shared` is no role of its own.** `{"*": "shared"}` must not turn running statistics into weights, and any other declaration overrides it, so the order of patterns cannot publish a local table.
+- **Version 3 is written only if needed.** Other models keep their hashes.
+- **A stored model is never refused.** Restores and rollbacks import files that were written before these rules.
+- **The vocabulary tables of a Transformers checkpoint pass by name.** Their rows are no ids. In a module, every `Embedding` needs a role.
+
+**Rejected:** a bank that refuses at `submit` a table that the operator's file did not show. That would close the gap of names, but would stop every stored model after its training.
+
+## Inferences that remain
+
+| Inference | Why it stays |
+|---|---|
+| Statistics by name, and in a list by their initial values | Ordinary Flax and Flower programs rely on it, and an unclear list is refused |
+| Keras state, by the assignments in its layer's `call` | A variable that is wrongly frozen is refused at `submit` |
+| Whether a dict has been trained, for `keep_statistics` | JAX replaces the dict in every step, so it has no identity |
+
+A variance under a name that shows none, such as a PyTorch buffer `sigma2`, is still averaged as a mean unless it is declared. Refusing every positive buffer would refuse each `pos_weight` and input scale.

@@ -1,0 +1,140 @@
+"""Tells apart the Keras layers of one shape, which match by position whatever their meaning.
+
+A *label* says which of its like siblings a layer or variable is. In a custom layer or model, that
+is its explicit name, or else the attribute that holds it. In a Functional model, it is its explicit
+name, or else the inputs on which it depends.
+"""
+
+import re
+from collections import defaultdict
+from collections.abc import Collection, Iterator, Mapping
+from typing import Any
+
+from proofgate._names import format_names
+from proofgate.errors import InvalidTensorError
+
+_UNKNOWN_LABEL = "?"
+_NUMBER_PATTERN = re.compile(r"_\d+$")
+
+
+def has_explicit_name(owner: Any) -> bool:
+    """Return False if Keras may have generated the name of a layer or variable from its class."""
+    class_names = {base.__name__.replace("_", "").lower() for base in type(owner).__mro__}
+    stem = re.sub(r"_\d+$|_", "", owner.name.rpartition("/")[2].removesuffix(":0")).lower()
+    # Keras adds a prefix under `Bidirectional`, and Keras 2 for a private class.
+    return class_names.isdisjoint({stem, re.sub("^(forward|backward|private)", "", stem)})
+
+
+def label_variables(layer: Any, prefix: str = "") -> Iterator[tuple[int, str]]:
+    """Yield the id of each variable that has a label, with those of its layers before its own."""
+    sublayers = [it for it in layer._flatten_layers(False, False) if it.weights]
+    nested_ids = {id(variable) for sublayer in sublayers for variable in sublayer.weights}
+    variables = [variable for variable in layer.weights if id(variable) not in nested_ids]
+    labels = _label_siblings(layer, [*sublayers, *variables])
+    for variable in variables:
+        if label := prefix + labels.get(id(variable), ""):
+            yield id(variable), label
+    for sublayer in sublayers:
+        yield from label_variables(sublayer, prefix + labels.get(id(sublayer), ""))
+
+
+def check_labels_known(labels: Mapping[str, str]) -> None:
+    if names := [name for name, label in labels.items() if _UNKNOWN_LABEL in label.split("/")]:
+        raise InvalidTensorError(
+            f"only the order of their creation tells {format_names(names)} apart; give each layer"
+            " or variable of one shape in a list a name that Keras would not generate, such as"
+            ' name="block0"'
+        )
+
+
+def check_label_order(
+    matches: Mapping[str, str], local_labels: Mapping[str, str], labels: Mapping[str, str]
+) -> None:
+    """Fail if a tensor's label differs from its counterpart's, and is that of another tensor."""
+    check_labels_known({it: local_labels.get(it, "") for it in matches if matches[it] in labels})
+    pairs = {it: (local_labels.get(it), labels.get(name)) for it, name in matches.items()}
+    pairs = {it: pair for it, pair in pairs.items() if all(pair) and pair[0] != pair[1]}
+    unmatched_labels = {label for _, label in pairs.values()}
+    for local_name, (local_label, label) in pairs.items():
+        if local_label in unmatched_labels:
+            raise _create_order_error(
+                f'"{local_name}" ({local_label})', f'"{matches[local_name]}" ({label})'
+            )
+
+
+def check_name_order(matches: Mapping[str, str], explicit_names: Collection[str] = ()) -> None:
+    """Fail if both sides have the same names in another order.
+
+    The numbers of name components count only for those in `explicit_names`.
+    """
+
+    def strip_numbers(name: str) -> list[str]:
+        components = name.split("/")
+        return [it if it in explicit_names else _NUMBER_PATTERN.sub("", it) for it in components]
+
+    local_keys, keys = list(map(strip_numbers, matches)), list(map(strip_numbers, matches.values()))
+    if sorted(local_keys) == sorted(keys):
+        for local_name, local_key, key in zip(matches, local_keys, keys, strict=True):
+            if local_key != key:
+                raise _create_order_error(f'"{local_name}"', f'"{matches[local_name]}"')
+
+
+def _create_order_error(local_tensor: str, tensor: str) -> InvalidTensorError:
+    return InvalidTensorError(
+        f"tensor {local_tensor} is at the position of {tensor} in the model; create the layers in"
+        " the order of the initial model, and under Keras 2 freeze the same ones"
+    )
+
+
+def _label_siblings(layer: Any, children: list[Any]) -> dict[int, str]:
+    """Map the id of each of `children` that has the shapes of another to its label and a slash."""
+    class_names = {base.__name__ for base in type(layer).__mro__}
+    if "Functional" in class_names and "Sequential" not in class_names:
+        paths, fallback = _list_input_paths(layer), ""
+    elif "Sequential" in class_names or type(layer).__module__.startswith(("keras.", "tf_keras.")):
+        return {}  # The order is that of the computation, or fixed by the code of Keras.
+    else:
+        # PyTorch keeps the attributes that are modules apart. The preferred path comes last.
+        found = list(_find_attributes(vars(layer) | vars(layer).get("_modules", {}), ""))
+        found.sort(key=lambda it: ("*" in it[1], it[1][0] == "_", it[1]), reverse=True)
+        paths, fallback = dict(found), _UNKNOWN_LABEL + "/"
+    groups: dict[object, dict[str, list[int]]] = defaultdict(lambda: defaultdict(list))
+    for child in children:
+        shapes = tuple(sorted(tuple(it.shape) for it in getattr(child, "weights", [child])))
+        label = child.name if has_explicit_name(child) else paths.get(id(child), "")
+        groups[shapes][label].append(id(child))
+    return {
+        child_id: f"{label}/" if len(child_ids) == 1 or not fallback else fallback
+        for group in groups.values()
+        if sum(map(len, group.values())) > 1
+        for label, child_ids in group.items()
+        for child_id in child_ids
+    }
+
+
+def _find_attributes(value: Any, path: str) -> Iterator[tuple[int, str]]:
+    """Yield the id and the path of each object in `value`. An index of a list is `*`."""
+    if isinstance(value, Mapping):
+        for key, item in value.items():
+            yield from _find_attributes(item, f"{path}{key}.")
+    elif isinstance(value, list | tuple):
+        for item in value:
+            yield from _find_attributes(item, f"{path}*.")
+    else:
+        yield id(value), path.removesuffix(".")
+
+
+def _list_input_paths(model: Any) -> dict[int, str]:
+    """Map the id of each layer of a Functional model to the inputs on which it depends."""
+    inputs = {}
+    for index, tensor in enumerate(model.inputs):
+        layer = tensor._keras_history[0]
+        is_named = has_explicit_name(layer) and not re.fullmatch(r"input_\d+", layer.name)
+        inputs[id(layer)] = {layer.name if is_named else f"input {index}"}
+    for _, nodes in sorted(model._nodes_by_depth.items(), reverse=True):
+        for node in nodes:
+            # Keras 2 calls the operation of a node its layer.
+            key = "operation" if hasattr(node, "operation") else "layer"
+            own, *parents = (getattr(it, key) for it in (node, *node.parent_nodes))
+            inputs.setdefault(id(own), set()).update(*(inputs.get(id(it), ()) for it in parents))
+    return {key: "+".join(sorted(names)) for key, names in inputs.items()}
