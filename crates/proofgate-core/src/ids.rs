@@ -114,6 +114,11 @@ define_byte_array!(
     Digest
 );
 define_byte_array!(
+    /// A sequence of rounds with its own model. It is the `cluster_id` in the statements of those rounds, so no
+    /// signature or proof of one task is valid in another. The default task has the id of its cluster.
+    TaskId
+);
+define_byte_array!(
     /// An Ed25519 or X25519 public key.
     PublicKey
 );

@@ -27,6 +27,7 @@ mod refusal;
 mod registry;
 pub mod responsiveness;
 pub mod retention;
+mod round_id;
 mod settings;
 mod signed;
 pub mod signer;
@@ -46,11 +47,12 @@ pub use consortium_error::ConsortiumError;
 pub use grant::{DEFAULT_TASK_NAME, Grant, OperatorRole};
 pub use ids::{
     BankId, CoordinatorId, Digest, MAX_BANK_COUNT, ParseIdError, Principal, PublicKey, Role,
-    SiteId, SubmissionId,
+    SiteId, SubmissionId, TaskId,
 };
 pub use receipt::{Acceptance, AcceptanceBatch, AcceptanceTree, Receipt};
 pub use refusal::{Outcome, Refusal, RefusalNotice};
 pub use registry::{NodeRegistry, Registration};
+pub use round_id::{LatestRounds, RoundId};
 pub use settings::{MIN_VERDICT_SITES, RangeError, RoundSettings};
 pub use signed::{BankSigned, Endorsed, SignatureError, Signed, Statement};
 pub use statements::{

@@ -1,15 +1,15 @@
 //! What an ingest role may delete. It holds no log, so it believes what two coordinators say.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 
-use crate::state::ClusterState;
+use crate::{TaskId, state::ClusterState};
 
 /// The number of coordinators among which one is honest.
 pub const REQUIRED_WITNESS_COUNT: usize = 2;
 
-/// What an ingest role must keep.
+/// What an ingest role must keep of one task.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Retention {
     /// The number of certified rounds, whose bodies are no longer needed.
@@ -39,7 +39,20 @@ impl From<&ClusterState> for Retention {
     }
 }
 
+/// What an ingest role must keep of each task. It keeps everything of a task that is not listed.
+pub type Retentions = BTreeMap<TaskId, Retention>;
+
 impl Retention {
+    /// Combines the `answers` of different coordinators, for each task that two of them list.
+    pub fn combine_tasks<'a>(answers: impl IntoIterator<Item = &'a Retentions>) -> Retentions {
+        let entries = answers.into_iter().flatten();
+        (entries.map(|(&task, retention)| (task, retention.clone())))
+            .into_group_map()
+            .into_iter()
+            .filter_map(|(task, answers)| Some((task, Self::combine_answers(&answers)?)))
+            .collect()
+    }
+
     /// Gives up only what two of `answers`, which are from different coordinators, have given up.
     pub fn combine_answers(answers: &[Self]) -> Option<Self> {
         let counts = answers.iter().map(|answer| answer.certified_count);
@@ -81,5 +94,24 @@ mod tests {
             let expected = expected.as_ref().map(create_retention);
             assert_eq!(Retention::combine_answers(&answers), expected);
         }
+    }
+
+    #[test]
+    fn each_task_needs_its_own_two_witnesses() {
+        let create_answer = |counts: &[(u8, u64)]| {
+            Retentions::from_iter(counts.iter().map(|&(task, certified_count)| {
+                let proof_rounds = Vec::new();
+                let retention = Retention {
+                    certified_count,
+                    proof_rounds,
+                };
+                (TaskId([task; 32]), retention)
+            }))
+        };
+        let answers = [&[(1, 9), (2, 3), (3, 5)][..], &[(1, 8), (2, 4)]].map(create_answer);
+        assert_eq!(
+            Retention::combine_tasks(&answers),
+            create_answer(&[(1, 8), (2, 3)])
+        );
     }
 }

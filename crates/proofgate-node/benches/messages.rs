@@ -119,7 +119,7 @@ fn main() {
     }));
     let fields = (1_000u64, submissions.clone());
     let request = FetchProofs {
-        round: 1_000,
+        round: proofgate_core::TaskId::default().to_round(1_000),
         submissions,
     };
     print_row::<schema::FetchProofs, _, _>("FetchProofs, 64 ids", &request, &fields);

@@ -9,7 +9,7 @@ use std::{
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use proofgate_core::{
-    CoordinatorId, Principal, Signed,
+    CoordinatorId, Principal, RoundId, Signed,
     decision::{Agreement, ClaimChecks, ClaimTally, DecisionContext},
     timeouts::{CLAIM_CHECK_TIMEOUT, NODE_DOWN_TIMEOUT},
 };
@@ -39,7 +39,7 @@ pub(crate) struct ClaimClient {
 pub(crate) struct ClaimRun<'a> {
     pub tally: ClaimTally,
     client: &'a ClaimClient,
-    round: u64,
+    round: RoundId,
     /// The key holders, best first.
     holders: Vec<Endpoint>,
     byte_count: usize,
@@ -64,8 +64,8 @@ impl ClaimClient {
         agreements: Vec<Agreement>,
     ) -> ClaimRun<'_> {
         let received = self.leader_connection.get_state();
-        let mask_length = (received.context.as_ref())
-            .map_or(0, |context| context.parameters.get_masked_update_len());
+        let mask_length = (received.find_round(context.round))
+            .map_or(0, |it| it.context.parameters.get_masked_update_len());
         let members = context.committee.members.iter();
         let mut holders: Vec<_> = members.map(get_endpoint).collect();
         holders.retain(|holder| !self.leader_connection.is_revoked(holder.principal));
@@ -146,7 +146,7 @@ impl ClaimRun<'_> {
         client.late_at.lock().extend(late);
         if let Some((subset, [matching, refusing])) = self.tally.find_dispute() {
             let message = format!(
-                "in round {round}, {matching} finds a claim of subset {subset} to hold, and {refusing} does not"
+                "in {round}, {matching} finds a claim of subset {subset} to hold, and {refusing} does not"
             );
             (client.node.monitor).raise_alarm("claim_disagreement", message);
         }

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use proofgate_core::{
-    Principal, Signed, Statement, Violation, decision::Disagreement, state::ClusterState,
+    Principal, RoundId, Signed, Statement, Violation, decision::Disagreement, state::ClusterState,
 };
 use proofgate_proto::status::{Alarm, NodeStatus};
 use proofgate_transport::Status;
@@ -24,7 +24,7 @@ impl Monitor {
         self.raise_alarm("invalid_command", message);
     }
 
-    pub fn report_disagreement(&self, round: u64, disagreement: &Disagreement) {
+    pub fn report_disagreement(&self, round: RoundId, disagreement: &Disagreement) {
         self.raise_alarm(
             "verdict_disagreement",
             format!("round {round}: {disagreement}"),

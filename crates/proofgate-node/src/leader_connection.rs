@@ -4,6 +4,7 @@ mod access;
 mod committee_watch;
 mod delays;
 mod renewals;
+mod rounds;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,10 +16,9 @@ use std::{
 use futures::future::select_all;
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
-    Announcement, Committee, CommitteeChain, CoordinatorId, Digest, Endorsed, MIN_VERDICT_SITES,
-    Principal, PublicKey, Statement,
-    decision::{DecisionContext, VerifierSites},
-    retention::Retention,
+    Committee, CommitteeChain, CoordinatorId, Principal, PublicKey, RoundId, TaskId,
+    decision::VerifierSites,
+    retention::Retentions,
     state::Exclusions,
     timeouts::{
         HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL,
@@ -26,7 +26,6 @@ use proofgate_core::{
         SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY, STALL_ALARM_TIMEOUT, STATE_LAG_TIMEOUT, Timeouts,
     },
 };
-use proofgate_proof::RoundContext;
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Endpoint, Peer, Rpc, Status};
 use tokio::{
@@ -35,6 +34,7 @@ use tokio::{
 };
 
 use self::delays::DelayMeter;
+pub(crate) use self::rounds::CurrentRound;
 use crate::{
     node::{Node, check_not_revoked},
     rpc::{Heartbeat, HeartbeatResponse, IngestLoad},
@@ -48,32 +48,18 @@ const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub(crate) struct ReceivedView {
     pub view: View,
-    /// The public inputs of the round that is not yet certified, once a majority has signed them.
-    pub context: Option<Arc<RoundContext>>,
-    /// What the evidence of that round is checked against.
-    pub decisions: Option<Arc<DecisionContext>>,
+    /// The round in progress of each task, once a majority has signed its announcement.
+    pub rounds: BTreeMap<TaskId, CurrentRound>,
     pub verifier_sites: VerifierSites,
     /// The nodes that get no new work.
     drained_nodes: BTreeSet<Principal>,
     pub received_at: Option<Instant>,
 }
 
-/// The round in progress, whose announcement a majority has signed.
-#[derive(Clone)]
-pub(crate) struct CurrentRound {
-    pub announcement: Arc<Endorsed<Announcement>>,
-    /// The digest of `announcement`.
-    pub digest: Digest,
-    pub context: Arc<RoundContext>,
-}
-
 impl ReceivedView {
-    pub fn get_round(&self) -> Option<CurrentRound> {
-        Some(CurrentRound {
-            announcement: self.view.announcement.clone()?,
-            digest: self.decisions.as_ref()?.announcement,
-            context: self.context.clone()?,
-        })
+    /// Returns `round` if it is in progress.
+    pub fn find_round(&self, round: RoundId) -> Option<&CurrentRound> {
+        (self.rounds.get(&round.task)).filter(|current| current.get_id() == round)
     }
 
     /// Returns whether `verifier` takes proofs directly from `holder`.
@@ -107,7 +93,7 @@ pub(crate) struct LeaderConnection {
     committees: RwLock<CommitteeChain>,
     /// Set once a majority has been asked for revocations. No heartbeat is sent before that.
     has_learned_revocations: OnceCell<()>,
-    retention: watch::Sender<Retention>,
+    retention: watch::Sender<Retentions>,
     /// The Raft id that each coordinator has last reported for its disk.
     raft_ids: Mutex<BTreeMap<CoordinatorId, u64>>,
     refresh: Notify,
@@ -274,31 +260,6 @@ impl LeaderConnection {
         }
     }
 
-    /// Returns the public inputs of `round` if it is in progress.
-    pub async fn get_context(&self, round: u64) -> Result<Arc<RoundContext>, Status> {
-        Ok(self.get_round(round).await?.context)
-    }
-
-    /// Returns `round` if it is in progress.
-    pub async fn get_round(&self, round: u64) -> Result<CurrentRound, Status> {
-        let is_recent = |state: &ReceivedView| {
-            state.view.certified_count >= round
-                || state
-                    .context
-                    .as_ref()
-                    .is_some_and(|context| context.round == round)
-        };
-        let state = self.wait_for_state(is_recent).await;
-        (state.and_then(|state| state.get_round()))
-            .filter(|current| current.context.round == round)
-            .ok_or_else(|| {
-                Status::unavailable(format!(
-                    "round {round} is not in progress on {}",
-                    self.node.principal
-                ))
-            })
-    }
-
     /// Calls the leader. The call ends early if another coordinator becomes the leader.
     pub async fn call_leader<R: Rpc>(
         &self,
@@ -436,30 +397,13 @@ impl LeaderConnection {
         let silence = (state.received_at.map_or(monitor.started_at, Into::into)).elapsed();
         let round = match monitor.get_cluster() {
             Some(cluster) => cluster.find_due_round(),
-            None => state.context.as_ref().map(|context| context.round),
+            None => state.rounds.values().next().map(|it| it.context.round),
         };
         if let Some(round) = round.filter(|_| silence >= STALL_ALARM_TIMEOUT) {
             let silence_s = silence.as_secs();
             let message = format!("round {round}: no leader has answered for {silence_s} s");
             self.node.monitor.raise_alarm("no_leader", message);
         }
-    }
-
-    /// Returns the public inputs of the announcement in `view`, if a majority has signed it. A node opens
-    /// each round once, and allocates by its dimension.
-    async fn verify_context(&self, view: &View) -> Option<Arc<RoundContext>> {
-        let (announcement, known) = (view.announcement.as_ref()?, self.get_state());
-        if known.view.announcement == view.announcement && known.context.is_some() {
-            return known.context.clone();
-        }
-        let verify = || self.committees.read().verify_announcement(announcement);
-        let is_complete = announcement.signatures.len() > view.coordinators.len() / 2;
-        if is_complete && verify().is_err() {
-            // The round may be the first of a new committee.
-            _ = timeout(HEARTBEAT_INTERVAL, self.poll_committee()).await;
-        }
-        verify().ok()?;
-        announcement.statement.to_context().ok().map(Arc::new)
     }
 
     async fn send_heartbeat(&self, heartbeat: Heartbeat) -> Result<(), Status> {
@@ -503,27 +447,15 @@ impl LeaderConnection {
         ] {
             flag.send_if_modified(|known| std::mem::replace(known, value) != value);
         }
-        let context = self.verify_context(&view).await;
-        let announcement = view.announcement.as_ref().filter(|_| context.is_some());
-        let decisions = announcement.map(|announcement| {
-            let (statement, committees) = (&announcement.statement, self.committees.read());
-            Arc::new(DecisionContext {
-                round: statement.round,
-                announcement: statement.compute_digest(),
-                committee: Arc::new(committees.get_for_round(statement.round).clone()),
-                registry: view.registry.clone(),
-                site_count: (view.verdict_site_count as usize).max(MIN_VERDICT_SITES),
-            })
-        });
+        let rounds = self.verify_rounds(&view).await;
         let drained_nodes = (self.exclusions.read().iter())
             .flat_map(|(_, exclusions)| exclusions.list_drained_verifiers())
             .collect();
         self.state.send_replace(Arc::new(ReceivedView {
-            decisions,
             verifier_sites: view.to_verifier_sites(&drained_nodes),
             drained_nodes,
             view,
-            context,
+            rounds,
             received_at: Some(Instant::now()),
         }));
         Ok(())

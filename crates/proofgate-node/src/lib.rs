@@ -13,6 +13,7 @@ mod history;
 mod ingest;
 mod leader_connection;
 mod link_probe;
+mod longest_duration;
 mod monitor;
 mod node;
 mod peer_limiter;

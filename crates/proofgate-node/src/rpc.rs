@@ -10,9 +10,10 @@ use openraft::raft::{
 };
 use proofgate_core::{
     BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal, PublicKey, Refusal,
-    Signed, SubmissionId,
+    RoundId, Signed, SubmissionId, TaskId,
     closing::{BankPoll, FoldError, UploadProgress},
     decision::{ClaimChecks, ClaimRequest, MAX_STATEMENT_BYTES, Verdicts},
+    retention::{Retention, Retentions},
     signer::{Attestation, ReleaseKey, Seal},
     state::{Command, Exclusions, Restart, RestartOrder, Subject},
 };
@@ -22,7 +23,7 @@ use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
 pub use crate::history::{ObservationVersion, RecordUpdate, RecordVersion, SyncHistory};
 pub use crate::raft::{CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote, WriteClaim};
 pub use crate::sums::{FoldJob, ReduceRange, StoreFold, SumRange};
-pub use crate::view::{IngestView, View};
+pub use crate::view::{IngestView, TaskView, View};
 use crate::{schema, sums::MAX_RANGE_BYTES};
 
 /// The limit of a message that holds a batch of log entries.
@@ -101,10 +102,8 @@ pub struct CommitteeNews {
     pub changes: Vec<Endorsed<Committee>>,
     /// The revoked coordinators, evicted ones included.
     pub revoked: Vec<proofgate_core::CoordinatorId>,
-    /// The number of certified rounds.
-    pub certified_count: u64,
-    /// The certified rounds whose proofs are retained.
-    pub proof_rounds: Vec<u64>,
+    /// What an ingest role must keep.
+    pub retentions: Retentions,
     /// The Raft id of the coordinator's disk.
     pub raft_id: Option<u64>,
 }
@@ -188,7 +187,12 @@ pub enum Admission {
 
 /// Asks the leader to log an ingest role's batches. The response is the log index.
 #[derive(Clone, Debug)]
-pub struct ProposeBatches(pub Vec<Command>);
+pub struct ProposeBatches {
+    /// The task whose state the commands change.
+    pub task: TaskId,
+    /// The batches, after the headers that they need.
+    pub commands: Vec<Command>,
+}
 
 /// Gives a holder the verdicts on the proofs of the previous call, and waits for further proofs.
 #[derive(Clone, Debug)]
@@ -198,7 +202,7 @@ pub struct TakeProofs(pub Option<ProofVerdicts>);
 #[derive(Clone, Debug)]
 pub struct OfferedProofs {
     /// Their round.
-    pub round: u64,
+    pub round: RoundId,
     /// Each header, with its proof unless the body is corrupt.
     pub proofs: Vec<(Arc<BankSigned<Header>>, Option<FetchedProof>)>,
 }
@@ -227,7 +231,7 @@ pub struct LeaseWork {
 #[derive(Clone, Debug)]
 pub struct Lease {
     /// Their round.
-    pub round: u64,
+    pub round: RoundId,
     /// The submissions.
     pub submissions: Vec<LeasedSubmission>,
 }
@@ -245,13 +249,13 @@ pub struct LeasedSubmission {
 
 /// Returns the result of a lease of this round.
 #[derive(Clone, Debug)]
-pub struct ReportVerdicts(pub u64, pub ProofVerdicts);
+pub struct ReportVerdicts(pub RoundId, pub ProofVerdicts);
 
 /// Asks a holder for what a verifier needs of each body. A missing or corrupt body gives `None`.
 #[derive(Clone, Debug)]
 pub struct FetchProofs {
     /// The round.
-    pub round: u64,
+    pub round: RoundId,
     /// The submissions.
     pub submissions: Vec<SubmissionId>,
 }
@@ -260,7 +264,7 @@ pub struct FetchProofs {
 #[derive(Clone, Debug)]
 pub struct ReadBody {
     /// The round.
-    pub round: u64,
+    pub round: RoundId,
     /// The submission.
     pub submission: SubmissionId,
     /// The start of the range.
@@ -307,7 +311,7 @@ pub struct FlushHeaders;
 #[derive(Clone, Debug)]
 pub struct CheckMaskClaims {
     /// The round.
-    pub round: u64,
+    pub round: RoundId,
     /// The claims.
     pub request: ClaimRequest,
 }

@@ -1,9 +1,14 @@
 //! The leader's view of the cluster, which every node receives with its heartbeats.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use proofgate_core::{
     Announcement, BlobRef, Committee, Endorsed, MIN_VERDICT_SITES, NodeRegistry, Principal,
+    RoundId, TaskId,
     closing::{RoundWait, is_node_unknown},
     state::Holder,
     timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
@@ -18,18 +23,10 @@ pub struct View {
     pub coordinators: Vec<Endpoint>,
     /// The Raft ids that vote in every configuration in force.
     pub voters: BTreeSet<u64>,
-    /// The announcement of the round that is not yet certified.
-    pub announcement: Option<Arc<Endorsed<Announcement>>>,
-    /// Whether the deadline is far, and no submission is in progress. Nodes then send fewer messages.
+    /// The rounds of each task.
+    pub tasks: BTreeMap<TaskId, TaskView>,
+    /// Whether every deadline is far, and no submission is in progress. Nodes then send fewer messages.
     pub is_quiet: bool,
-    /// The time until the deadline of that round; `u64::MAX` without one.
-    pub remaining_ms: u64,
-    /// The number of independent verdicts that must agree in that round.
-    pub verdict_site_count: u32,
-    /// The number of certified rounds.
-    pub certified_count: u64,
-    /// The blobs that banks may read.
-    pub public_blobs: Vec<BlobRef>,
     /// The key and the site of every node.
     pub registry: Arc<NodeRegistry>,
     /// The ingest roles.
@@ -44,12 +41,27 @@ pub struct View {
     pub leader_uptime_ms: u64,
     /// The longest round trip between the leader and a coordinator that is up.
     pub round_trip_ms: u32,
-    /// What the round waits for, once it is closed.
-    pub waits: Vec<RoundWait>,
     /// The oldest version of the exclusions on any registered node that is up.
     pub exclusions_version: u64,
     /// The alarms of all nodes.
     pub alarms: Vec<Alarm>,
+}
+
+/// What the leader knows of one task.
+#[derive(Clone, Debug)]
+pub struct TaskView {
+    /// The announcement of the round that is not yet certified.
+    pub announcement: Option<Arc<Endorsed<Announcement>>>,
+    /// The time until the deadline of that round; `u64::MAX` without one.
+    pub remaining_ms: u64,
+    /// The number of independent verdicts that must agree in that round.
+    pub verdict_site_count: u32,
+    /// The number of certified rounds.
+    pub certified_count: u64,
+    /// The blobs that the task's banks may read.
+    pub public_blobs: Vec<BlobRef>,
+    /// What the round waits for, once it is closed.
+    pub waits: Vec<RoundWait>,
 }
 
 /// One ingest role: a dedicated node or a coordinator.
@@ -87,6 +99,24 @@ pub(crate) fn is_up(silent_ms: u64) -> bool {
 }
 
 impl View {
+    /// Returns the view of `task`. A task that the leader does not list has no rounds.
+    pub(crate) fn get_task(&self, task: TaskId) -> &TaskView {
+        static UNLISTED: TaskView = TaskView {
+            announcement: None,
+            remaining_ms: u64::MAX,
+            verdict_site_count: 0,
+            certified_count: 0,
+            public_blobs: Vec::new(),
+            waits: Vec::new(),
+        };
+        self.tasks.get(&task).unwrap_or(&UNLISTED)
+    }
+
+    /// Returns whether `round` is certified.
+    pub(crate) fn has_ended(&self, round: RoundId) -> bool {
+        self.get_task(round.task).certified_count >= round.number
+    }
+
     /// Returns the number of copies of a body.
     pub(crate) fn get_copy_count(&self) -> usize {
         Committee::compute_subset_size(self.coordinators.len()).max(1)

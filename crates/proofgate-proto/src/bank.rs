@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proofgate_core::{
     Announcement, BankSigned, Certificate, Commitment, Committee, Digest, Endorsed, Header,
-    Outcome, Refusal, RefusalNotice, Signed, SubmissionId,
+    Outcome, Refusal, RefusalNotice, RoundId, Signed, SubmissionId,
     decision::MAX_STATEMENT_BYTES,
     state::MAX_COMMITMENT_MESSAGE_BYTES,
     state::{Order, Phase},
@@ -248,7 +248,7 @@ pub struct GetAnnouncement {
 #[derive(Clone, Debug)]
 pub struct ReadProof {
     /// The round.
-    pub round: u64,
+    pub round: RoundId,
     /// The submission.
     pub submission: SubmissionId,
 }

@@ -144,7 +144,7 @@ impl Session {
         sources: &[Endpoint],
     ) -> Result<Bytes, Error> {
         let request = ReadProof {
-            round: header.round,
+            round: header.get_round_id(),
             submission: header.compute_id(),
         };
         let (start, mut failure_count) = (Instant::now(), 0);

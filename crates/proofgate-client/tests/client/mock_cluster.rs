@@ -282,10 +282,10 @@ fn build_router(node: &Arc<Node>) -> Router {
         )
         .route(node, |node: Arc<Node>, _, request: ReadProof| async move {
             let service = node.service.lock();
-            let body = service.entries[&(request.round, request.submission.bank)]
+            let body = service.entries[&(request.round.number, request.submission.bank)]
                 .body
                 .as_ref();
-            let announcement = &service.announcements[request.round as usize - 1].statement;
+            let announcement = &service.announcements[request.round.number as usize - 1].statement;
             let proof_end = Body::get_proof_end(&announcement.to_context().unwrap().parameters);
             body.map(|body| body.slice(..proof_end))
                 .ok_or(Status::not_found("no such proof"))

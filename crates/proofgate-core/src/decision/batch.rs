@@ -65,7 +65,7 @@ impl SubmissionBatch {
             Err(_) => submissions.clear(),
         }
         let batch = Self {
-            round: context.round,
+            round: context.round.number,
             reports,
             evidence: match submissions.is_empty() {
                 true => Arc::default(),

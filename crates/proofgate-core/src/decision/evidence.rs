@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{ClaimChecks, Finding, Verdicts};
 use crate::{
-    Committee, Digest, MIN_VERDICT_SITES, NodeRegistry, Principal, Refusal, Signed, SiteId,
-    Statement, SubmissionId, Violation, encoding,
+    Committee, Digest, MIN_VERDICT_SITES, NodeRegistry, Principal, Refusal, RoundId, Signed,
+    SiteId, Statement, SubmissionId, Violation, encoding,
 };
 
 /// The limit on the canonical encoding of a node's signed statement.
@@ -52,7 +52,7 @@ pub struct Decisions {
 #[derive(Clone, Debug)]
 pub struct DecisionContext {
     /// The round.
-    pub round: u64,
+    pub round: RoundId,
     /// The digest of its announcement.
     pub announcement: Digest,
     /// Its coordinators.

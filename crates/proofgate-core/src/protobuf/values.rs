@@ -14,8 +14,8 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Convert, DecodeError};
 use crate::{
-    BankId, BankSigned, CoordinatorId, Digest, Endorsed, PublicKey, Signed, SiteId, encoding,
-    schema, signer,
+    BankId, BankSigned, CoordinatorId, Digest, Endorsed, PublicKey, Signed, SiteId, TaskId,
+    encoding, schema, signer,
 };
 
 /// A signed statement or a part of one. Signatures cover its canonical [`encoding`], which therefore
@@ -93,6 +93,7 @@ convert_values! {
     CoordinatorId as u32: |id| id.0, |field| Some(CoordinatorId(field));
     SiteId as u32: |id| id.0, |field| Some(SiteId(field));
     Digest as Bytes: |digest| Bytes::copy_from_slice(&digest.0), |field| field[..].try_into().ok().map(Digest);
+    TaskId as Bytes: |task| Bytes::copy_from_slice(&task.0), |field| field[..].try_into().ok().map(TaskId);
     PublicKey as Bytes: |key| Bytes::copy_from_slice(&key.0), |field| field[..].try_into().ok().map(PublicKey);
     Signature as Bytes: |signature| Bytes::copy_from_slice(&signature.to_bytes()), |field| Signature::from_slice(&field).ok();
     Duration as schema::Duration:

@@ -99,6 +99,7 @@ pub use upgrade::Upgrade;
 
 use crate::{
     Announcement, Certificate, CommitteeChain, Consortium, Endorsed, RoundSettings, Statement,
+    TaskId,
     protobuf::{DecodeError, Message},
     schema,
 };
@@ -212,6 +213,11 @@ impl ClusterState {
         if let Some(round) = &mut self.round {
             round.begin_term();
         }
+    }
+
+    /// Returns the task whose rounds this state holds.
+    pub fn get_task(&self) -> TaskId {
+        TaskId::from_cluster_id(self.committees.get_latest().cluster_id)
     }
 
     /// Returns the number of the next round to open.

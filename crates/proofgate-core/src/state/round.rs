@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{ExtensionCause, Fold, Ledger, RoundClock, RoundCommand, changes::Changes};
 use crate::{
     AbortReason, Announcement, BlobRef, Body, Certificate, Committee, CoordinatorId, Endorsed,
-    RoundSettings, Signed, signer::SubsetKey,
+    RoundId, RoundSettings, Signed, signer::SubsetKey,
 };
 
 /// ```text
@@ -89,6 +89,11 @@ impl Round {
     /// Returns the round number.
     pub fn get_number(&self) -> u64 {
         self.announcement.statement.round
+    }
+
+    /// Returns the task and the number.
+    pub fn get_id(&self) -> RoundId {
+        self.announcement.statement.get_round_id()
     }
 
     /// Returns the number of banks on the round's roster.

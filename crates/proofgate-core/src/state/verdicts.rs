@@ -157,7 +157,7 @@ impl Round {
     /// Returns what the evidence of this round is checked against.
     pub fn to_decision_context(&self, registry: &Arc<NodeRegistry>) -> DecisionContext {
         DecisionContext {
-            round: self.get_number(),
+            round: self.get_id(),
             announcement: self.announcement.statement.compute_digest(),
             committee: self.committee.clone(),
             registry: registry.clone(),

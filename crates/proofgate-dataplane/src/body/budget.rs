@@ -21,7 +21,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::BankId;
+use proofgate_core::{BankId, LatestRounds, RoundId};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{BLOCK_BYTES, Origin};
@@ -63,8 +63,8 @@ struct State {
     arrival_count: u64,
     /// The total time in which transfers have waited, and when it was last updated.
     contended_time: (Duration, Option<Instant>),
-    /// The latest round of any transfer. The penalties are of that round.
-    round: u64,
+    /// The latest round of any transfer. The penalties count since the last of them began.
+    rounds: LatestRounds<()>,
     senders: HashMap<Sender, SenderUsage>,
     /// The key is the number of the arrival.
     retained: BTreeMap<u64, Bytes>,
@@ -89,7 +89,7 @@ struct Waiter {
 #[derive(Clone, Copy)]
 pub(super) struct MemoryRequest {
     pub sender: Sender,
-    pub round: u64,
+    pub round: RoundId,
     /// The end of the commitment and the proof.
     pub proof_end: usize,
     pub body_length: usize,
@@ -172,12 +172,11 @@ impl Budget {
     pub async fn reserve(self: &Arc<Self>, request: MemoryRequest) -> Reservation {
         let (responder, reservation) = oneshot::channel();
         let key = self.update_state(|state| {
-            if request.round > state.round {
-                state.round = request.round;
+            state.rounds.get_or_create(request.round, || {
                 for usage in state.senders.values_mut() {
                     usage.penalty = Duration::ZERO;
                 }
-            }
+            });
             let penalty = state.senders.entry(request.sender).or_default().penalty;
             state.arrival_count += 1;
             // The penalty of a copy is that of following a slow bank, and must not keep the whole body waiting.
@@ -360,7 +359,7 @@ mod tests {
     fn create_request(bank: u32) -> MemoryRequest {
         MemoryRequest {
             sender: (BankId(bank), Origin::Bank),
-            round: 1,
+            round: proofgate_core::TaskId::default().to_round(1),
             proof_end: BLOCK_BYTES,
             body_length: 1 << 30,
         }

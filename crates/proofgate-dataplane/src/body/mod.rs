@@ -22,6 +22,7 @@ mod round;
 mod segment;
 mod sender;
 mod store;
+mod task_stores;
 mod transfer;
 
 pub use digester::{Digester, Mismatch};
@@ -34,4 +35,5 @@ pub use resources::StoreObserver;
 pub use round::RoundBodies;
 pub use sender::{BodyReader, UploadPlan, call_upload, send_body};
 pub use store::BodyStore;
+pub use task_stores::TaskStores;
 pub use transfer::{Transfer, TransferSample};

@@ -128,7 +128,7 @@ impl Receiver {
         let (parameters, segment) = (&bodies.context.parameters, &bodies.segment);
         let request = MemoryRequest {
             sender: (id.bank, origin),
-            round: bodies.context.round,
+            round: bodies.get_id(),
             proof_end: Body::get_proof_end(parameters),
             body_length: Body::get_length(parameters),
         };

@@ -9,7 +9,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::{BankId, Body, Digest, Refusal, SubmissionId};
+use proofgate_core::{BankId, Body, Digest, Refusal, RoundId, SubmissionId};
 use proofgate_proof::{Projection, RoundContext};
 use proofgate_transport::Status;
 use tokio::sync::{mpsc, oneshot};
@@ -49,6 +49,11 @@ pub(super) struct CheckedBody {
 }
 
 impl RoundBodies {
+    /// Returns the round.
+    pub fn get_id(&self) -> RoundId {
+        RoundId::from(&*self.context)
+    }
+
     pub(super) fn start(
         context: Arc<RoundContext>,
         announcement: Digest,

@@ -33,9 +33,9 @@ use crate::{disk::sync_parent, pages::PagePool, run_blocking};
 
 const MAX_PROOF_BATCH_BYTES: usize = 16 << 20;
 
-/// The directory of bodies of one node.
+/// The directory of bodies of one task on one node.
 pub struct BodyStore {
-    directory: PathBuf,
+    pub(super) directory: PathBuf,
     segments: Mutex<BTreeMap<SegmentName, Arc<Segment>>>,
     /// The rounds that had a segment at the start, until [`Self::discard_corrupt_proofs`] has read them.
     unverified_rounds: Mutex<BTreeSet<u64>>,
@@ -50,7 +50,7 @@ pub struct BodyStore {
     certified_count: AtomicU64,
     /// Held while a segment of proofs is written or deleted.
     proof_lock: Mutex<()>,
-    resources: Arc<Resources>,
+    pub(super) resources: Arc<Resources>,
     pool: Arc<PagePool>,
     _lock: File,
 }
@@ -70,6 +70,30 @@ impl BodyStore {
         memory_bytes: usize,
         observer: Arc<dyn StoreObserver>,
     ) -> io::Result<Arc<Self>> {
+        let resources = Arc::new(Resources {
+            budget: Budget::new(memory_bytes),
+            disk: DiskQueue {
+                writers: Arc::new(Semaphore::new(MAX_CONCURRENT_WRITES)),
+                activity: Arc::new(Mutex::new((0, Instant::now()))),
+            },
+            observer,
+            failed_at: Mutex::default(),
+            recent_bytes: Mutex::new((0.0, Instant::now())),
+        });
+        Self::open_with(directory, resources, Arc::default())
+    }
+
+    /// Opens or creates the subdirectory `name`, as a store that shares the memory and the disk queue of this one.
+    pub(super) fn open_subdirectory(&self, name: &str) -> io::Result<Arc<Self>> {
+        let directory = self.directory.join(name);
+        Self::open_with(&directory, self.resources.clone(), self.pool.clone())
+    }
+
+    fn open_with(
+        directory: &Path,
+        resources: Arc<Resources>,
+        pool: Arc<PagePool>,
+    ) -> io::Result<Arc<Self>> {
         fs::create_dir_all(directory)?;
         sync_parent(directory)?;
         let lock = File::open(directory)?;
@@ -85,17 +109,8 @@ impl BodyStore {
             current: Default::default(),
             certified_count: AtomicU64::default(),
             proof_lock: Mutex::default(),
-            resources: Arc::new(Resources {
-                budget: Budget::new(memory_bytes),
-                disk: DiskQueue {
-                    writers: Arc::new(Semaphore::new(MAX_CONCURRENT_WRITES)),
-                    activity: Arc::new(Mutex::new((0, Instant::now()))),
-                },
-                observer,
-                failed_at: Mutex::default(),
-                recent_bytes: Mutex::new((0.0, Instant::now())),
-            }),
-            pool: Arc::default(),
+            resources,
+            pool,
             _lock: lock,
         };
         for entry in fs::read_dir(directory)? {

@@ -4,4 +4,5 @@ mod fixture;
 mod reserve;
 mod slow_senders;
 mod store;
+mod tasks;
 mod transfers;

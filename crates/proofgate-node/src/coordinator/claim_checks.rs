@@ -48,6 +48,8 @@ impl KeyHolder {
         sender: Principal,
         CheckMaskClaims { round, request }: CheckMaskClaims,
     ) -> Result<Signed<ClaimChecks>, Status> {
+        self.applied.check_task(round.task)?;
+        let round = round.number;
         let is_announced =
             (self.applied).wait_for_round_numbers(|round_numbers| round_numbers.announced >= round);
         _ = timeout(STATE_LAG_TIMEOUT, is_announced).await;

@@ -68,7 +68,9 @@ async fn review_matches(
             holders: matched.holders.clone(),
         };
         let leased: Vec<_> = matches.iter().map(to_leased).collect();
-        let checked = verifier.verify_leased(round, &leased).await?;
+        let checked = verifier
+            .verify_leased(keys.get_context().into(), &leased)
+            .await?;
         for (matched, checked) in std::mem::take(&mut matches).into_iter().zip(checked) {
             let claims = checked.and_then(|(_, verification)| verification.ok());
             let Some(claims) = claims.filter(|claims| hash_claims(claims) == matched.claims) else {

@@ -81,6 +81,7 @@ impl FoldStore {
             let message = format!("a fold has at most {CLASS_COUNT} class sums and corrections");
             return Err(Status::invalid_argument(message));
         }
+        self.replica.applied.check_task(request.job.round.task)?;
         let round = self.leader_connection.get_round(request.job.round).await?;
         // A request cancels every earlier fold.
         let (_, leader) = self.replica.get_leadership();
@@ -88,7 +89,7 @@ impl FoldStore {
             return Err(to_retry(format!("{} is not the leader", peer.principal)));
         }
         let bank_count = (self.replica.applied)
-            .inspect_round(request.job.round, Round::get_bank_count)
+            .inspect_round(request.job.round.number, Round::get_bank_count)
             .unwrap_or(round.announcement.statement.bank_count);
         if request.participant_count > bank_count {
             return Err(Status::invalid_argument(format!(
@@ -137,7 +138,7 @@ impl FoldStore {
             masked_sum: blob,
         };
         let indexed = StoredFold {
-            round: request.job.round,
+            round: request.job.round.number,
             fold,
         };
         self.delete_abandoned(indexed, request.base).await?;

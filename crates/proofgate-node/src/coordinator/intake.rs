@@ -128,7 +128,7 @@ async fn answer_submit(intake: &Intake, peer: Peer, submit: Submit) -> Result<Pr
         intake.replica.catch_up().await?;
     }
     if matches!(progress, Progress::Decided(_)) {
-        trace_stage("answered", round, [id.bank]);
+        trace_stage("answered", intake.applied.get_round_id(round), [id.bank]);
     }
     intake.node.monitor.metrics.record_progress(&progress);
     Ok(progress)
@@ -279,7 +279,7 @@ impl Intake {
         let queued = self.headers.enqueue_header().await;
         let term = self.replica.get_term();
         let round = header.statement.round;
-        trace_stage("received", round, [id.bank]);
+        trace_stage("received", header.statement.get_round_id(), [id.bank]);
         if let Err(refusal) = check_signers(&header, commitment.as_deref(), peer) {
             return Ok(Err(refusal));
         }
@@ -293,7 +293,9 @@ impl Intake {
             commitment: commitment.clone(),
         };
         if is_uploading && is_logged(&self.applied.read()) == Ok(false) {
-            self.ingest.offer_header(id, command.clone()).await;
+            self.ingest
+                .offer_header(header.statement.get_round_id(), id, command.clone())
+                .await;
         }
         let logged = self.log_command(is_logged, command).await?;
         failpoint::trigger("header_logged");

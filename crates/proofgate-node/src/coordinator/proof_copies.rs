@@ -235,7 +235,7 @@ impl ProofCopier {
         failed_sources: &Mutex<BTreeSet<Principal>>,
     ) -> Option<Bytes> {
         let request = ReadProof {
-            round: header.round,
+            round: header.get_round_id(),
             submission: header.compute_id(),
         };
         for source in sources {

@@ -44,12 +44,10 @@ pub(super) async fn handle_committee_changes(
     GetCommitteeChanges(version): GetCommitteeChanges,
 ) -> Result<CommitteeNews, Status> {
     let (raft_id, state) = (replica.get_raft_id(), replica.applied.read());
-    let retention = Retention::from(&*state);
     Ok(CommitteeNews {
         changes: state.committees.get_changes_after(version).to_vec(),
         revoked: state.list_revoked_coordinators().collect(),
-        certified_count: retention.certified_count,
-        proof_rounds: retention.proof_rounds,
+        retentions: [(state.get_task(), Retention::from(&*state))].into(),
         raft_id: Some(raft_id),
     })
 }

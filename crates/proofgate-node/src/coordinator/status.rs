@@ -53,7 +53,10 @@ impl ClusterSource for StatusReporter {
         let registry_alarms =
             crate::evidence::list_registry_alarms(self.node.principal, &state, &nodes);
         // The applied state is behind while a returning member replays the log.
-        let ended_round = view.certified_count.max(state.certificates.len() as u64);
+        let task_view = view.get_task(state.get_task());
+        let ended_round = task_view
+            .certified_count
+            .max(state.certificates.len() as u64);
         ClusterStatus {
             cluster_id: self.node.consortium.cluster_id,
             coordinator: self.node.get_coordinator_id(),
@@ -84,7 +87,7 @@ impl ClusterSource for StatusReporter {
             rounds: (state.list_rounds())
                 .filter_map(|round| self.history.describe_round(&state, round.get_number()))
                 .collect(),
-            waits: view.waits.clone(),
+            waits: task_view.waits.clone(),
             nodes,
             alarms: self
                 .node

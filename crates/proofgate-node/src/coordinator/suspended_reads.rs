@@ -121,13 +121,14 @@ impl SuspendedReads {
         _: Peer,
         ReadProof { round, submission }: ReadProof,
     ) -> Result<Bytes, Status> {
+        self.applied.check_task(round.task)?;
         let (permit, bodies) = (
             self.proof_readers.clone().acquire_owned().await,
             self.bodies.clone(),
         );
         let read = run_blocking(move || {
             let _permit = permit;
-            bodies.read_proof(round, submission)
+            bodies.read_proof(round.number, submission)
         });
         (read.await.map_err(to_retry)?).ok_or_else(|| self.describe_suspension())
     }

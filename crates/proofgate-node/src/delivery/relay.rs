@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use proofgate_core::{BlobRef, Certificate, Endorsed, Principal};
+use proofgate_core::{BlobRef, Certificate, Endorsed, Principal, TaskId};
 use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad, download_blob};
 use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
 use proofgate_transport::{DownloadChunks, Peer, RequestPermit, Router, Status};
@@ -28,6 +28,7 @@ const MAX_TRAINED_RATIO: u64 = 4;
 const MAX_EARLIER_BLOB_BYTES: u64 = 16 << 20;
 
 pub(crate) struct Relay {
+    task: TaskId,
     node: Arc<Node>,
     leader_connection: Arc<LeaderConnection>,
     blobs: BlobCache,
@@ -48,6 +49,7 @@ impl Relay {
         leader_connection: &Arc<LeaderConnection>,
     ) -> Router {
         let relay = Arc::new(Self {
+            task: node.consortium.get_default_task(),
             node: node.clone(),
             leader_connection: leader_connection.clone(),
             blobs: BlobCache::default(),
@@ -86,8 +88,10 @@ impl Relay {
                 _ = self.clone().fetch_blob(state.model, &[]).await;
                 let view = &self.leader_connection.get_state().view;
                 if let Some(latest) = self.certificate.get() {
-                    self.blobs
-                        .evict_superseded(&view.public_blobs, &latest.statement);
+                    self.blobs.evict_superseded(
+                        &view.get_task(self.task).public_blobs,
+                        &latest.statement,
+                    );
                 }
             });
         }
@@ -155,7 +159,8 @@ impl Relay {
     ) -> Result<((), DownloadChunks), Status> {
         self.load.admit_read(&request)?;
         let blob = request.get_blob();
-        let is_in_view = |state: &ReceivedView| state.view.public_blobs.contains(&blob);
+        let is_in_view =
+            |state: &ReceivedView| state.view.get_task(self.task).public_blobs.contains(&blob);
         if !self.certificate.is_result(blob)
             && self
                 .leader_connection
@@ -194,6 +199,7 @@ impl Relay {
             .leader_connection
             .get_state()
             .view
+            .get_task(self.task)
             .announcement
             .as_ref())
         .map(|it| it.statement.base);

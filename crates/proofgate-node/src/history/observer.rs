@@ -101,7 +101,12 @@ impl History {
                 };
                 let elapsed = end - std::mem::replace(&mut answered_at, end);
                 let waits = match elapsed < MAX_ANSWER_INTERVAL {
-                    true => &received.view.waits[..],
+                    true => {
+                        &received
+                            .view
+                            .get_task(self.node.consortium.get_default_task())
+                            .waits[..]
+                    }
                     false => &[RoundWait::Leader],
                 };
                 counter.record_waits(waits, elapsed.as_millis() as u64);

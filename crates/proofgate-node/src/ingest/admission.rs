@@ -67,7 +67,8 @@ fn decide_admission(state: &ClusterState, view: &View, request: &AdmitUpload) ->
     let header = &request.header;
     let (id, round) = (
         header.statement.compute_id(),
-        state.get_round(header.statement.round).ok(),
+        (state.get_round(header.statement.round).ok())
+            .filter(|round| round.get_id() == header.statement.get_round_id()),
     );
     if (request.bank_key).is_some_and(|key| state.roster.find_bank(id.bank, key).is_none()) {
         return Admission::NotEnrolled;

@@ -2,75 +2,82 @@
 
 use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use proofgate_core::{
-    BankSigned, Header, SubmissionId,
+    BankSigned, Header, LatestRounds, RoundId, SubmissionId,
     decision::{Agreement, Evidence, StoredBody, SubmissionBatch},
     state::{BodyReport, Command},
     timeouts::{BATCH_INTERVAL, MAX_BATCH_SUBMISSIONS},
 };
 use proofgate_dataplane::body::RoundBodies;
 use proofgate_transport::Status;
+use tokio::runtime::Handle;
 
 use super::{Ingest, header_entry::WaitingHeader};
 use crate::{
     batcher::{Batcher, PIPELINE_DEPTH},
     failpoint,
+    leader_connection::CurrentRound,
     node::to_retry,
     stage::trace_stage,
 };
 
 /// A stored body, with its header if that should share the entry.
-struct ReadyBody {
-    bodies: Arc<RoundBodies>,
-    body: StoredBody,
-    header: Option<WaitingHeader>,
+type ReadyBody = (StoredBody, Option<WaitingHeader>);
+
+/// The batches of each round in progress. No batch mixes rounds, so one that fails delays no other task.
+pub(super) struct Batches {
+    rounds: Mutex<LatestRounds<Arc<RoundBatches>>>,
+    runtime: Handle,
 }
 
-/// The two steps at which submissions are grouped.
-pub(super) struct Batches {
+impl Default for Batches {
+    fn default() -> Self {
+        Self {
+            rounds: Mutex::default(),
+            runtime: Handle::current(),
+        }
+    }
+}
+
+/// The two steps at which the submissions of one round are grouped.
+struct RoundBatches {
     /// Gives the key holders' statements.
-    claims: Batcher<(u64, Agreement), Arc<Evidence>>,
+    claims: Batcher<Agreement, Arc<Evidence>>,
     /// Gives the log index.
     proposals: Batcher<ReadyBody, u64>,
 }
 
-impl Batches {
-    pub fn start(ingest: &Weak<Ingest>) -> Self {
-        fn start_step<T: Send + 'static, R: Clone + Send + 'static, F>(
-            ingest: Weak<Ingest>,
-            process: fn(Arc<Ingest>, Vec<T>) -> F,
-        ) -> Batcher<T, R>
-        where
-            F: Future<Output = Result<R, Status>> + Send + 'static,
-        {
-            let limits = (MAX_BATCH_SUBMISSIONS, PIPELINE_DEPTH);
-            Batcher::start(
-                limits,
-                || BATCH_INTERVAL,
-                move |items| {
-                    let ingest = ingest.upgrade();
-                    async move {
-                        process(
-                            ingest.ok_or_else(|| to_retry("the node is shutting down"))?,
-                            items,
-                        )
-                        .await
-                    }
-                },
-            )
+fn start_step<T: Send + 'static, R: Clone + Send + 'static, F>(
+    ingest: Weak<Ingest>,
+    round: RoundId,
+    process: fn(Arc<Ingest>, CurrentRound, Vec<T>) -> F,
+) -> Batcher<T, R>
+where
+    F: Future<Output = Result<R, Status>> + Send + 'static,
+{
+    let run_batch = move |items| {
+        let ingest = ingest.upgrade();
+        async move {
+            let ingest = ingest.ok_or_else(|| to_retry("the node is shutting down"))?;
+            let state = ingest.leader_connection.get_state();
+            let current = state.find_round(round).ok_or_else(|| describe_end(round))?;
+            process(ingest, current.clone(), items).await
         }
-        Self {
-            claims: start_step(ingest.clone(), Ingest::check_claims),
-            proposals: start_step(ingest.clone(), Ingest::propose_bodies),
-        }
-    }
+    };
+    let limits = (MAX_BATCH_SUBMISSIONS, PIPELINE_DEPTH);
+    Batcher::start(limits, || BATCH_INTERVAL, run_batch)
+}
+
+fn describe_end(round: RoundId) -> Status {
+    to_retry(format!("{round} is not in progress"))
 }
 
 impl Ingest {
     /// Returns what arrives in time of this site's verdict on the stored body of `header`, and of the checks
     /// of its mask claims. Meanwhile the other holders get their verdicts.
     pub(super) async fn gather_evidence(
-        &self,
+        self: &Arc<Self>,
         bodies: &Arc<RoundBodies>,
         header: &Arc<BankSigned<Header>>,
     ) -> Evidence {
@@ -83,11 +90,8 @@ impl Ingest {
             statements: evidence.verdicts.clone(),
             claims: verdict.claims,
         };
-        if let Ok(checks) = (self
-            .batches
-            .claims
-            .submit((bodies.context.round, agreement)))
-        .await
+        if let Ok(batches) = self.open_batches(bodies.get_id())
+            && let Ok(checks) = batches.claims.submit(agreement).await
         {
             evidence.merge(&checks);
         }
@@ -96,27 +100,39 @@ impl Ingest {
 
     /// Logs that this node stores `body`, with the other holders' reports and the evidence. Returns the log index.
     pub(super) async fn log_body(
-        &self,
+        self: &Arc<Self>,
         bodies: Arc<RoundBodies>,
         body: StoredBody,
         header: Option<WaitingHeader>,
     ) -> Result<u64, Status> {
-        let ready = ReadyBody {
-            bodies,
-            body,
-            header,
+        let batches = self.open_batches(bodies.get_id())?;
+        batches.proposals.submit((body, header)).await
+    }
+
+    fn open_batches(self: &Arc<Self>, round: RoundId) -> Result<Arc<RoundBatches>, Status> {
+        // The caller may be on the threads that serve banks.
+        let _runtime = self.batches.runtime.enter();
+        let start = || {
+            Arc::new(RoundBatches {
+                claims: start_step(Arc::downgrade(self), round, Self::check_claims),
+                proposals: start_step(Arc::downgrade(self), round, Self::propose_bodies),
+            })
         };
-        self.batches.proposals.submit(ready).await
+        let batches = self
+            .batches
+            .rounds
+            .lock()
+            .get_or_create(round, start)
+            .cloned();
+        batches.ok_or_else(|| describe_end(round))
     }
 
     async fn check_claims(
         self: Arc<Self>,
-        agreements: Vec<(u64, Agreement)>,
+        round: CurrentRound,
+        agreements: Vec<Agreement>,
     ) -> Result<Arc<Evidence>, Status> {
-        let context = self.leader_connection.get_state().decisions.clone();
-        let context = context.ok_or_else(|| to_retry("no round is in progress"))?;
-        let current = agreements.into_iter().filter(|it| it.0 == context.round);
-        let agreements = current.map(|(_, agreement)| agreement).collect();
+        let context = round.decisions;
         let mut run = self.claim_client.create_run(context.clone(), agreements);
         // A submission whose key holders do not answer must not hold up its batch.
         for _ in 0..context.committee.get_subset_size() {
@@ -127,17 +143,17 @@ impl Ingest {
         Ok(Arc::new(run.tally.get_checks().clone()))
     }
 
-    async fn propose_bodies(self: Arc<Self>, mut ready: Vec<ReadyBody>) -> Result<u64, Status> {
-        // A round ends before the next one takes a body, so the bodies of an earlier one are of no use.
-        let latest = (ready.iter().map(|ready| &ready.bodies)).max_by_key(|it| it.context.round);
-        let bodies = latest.expect("a batch is not empty").clone();
-        let round = bodies.context.round;
-        ready.retain(|ready| ready.bodies.context.round == round);
-        let context = self.leader_connection.get_state().decisions.clone();
-        let context = (context.filter(|context| context.announcement == bodies.announcement))
-            .ok_or_else(|| to_retry(format!("round {round} is not in progress")))?;
-        let (stored, headers): (Vec<_>, Vec<_>) =
-            (ready.into_iter().map(|ready| (ready.body, ready.header))).unzip();
+    async fn propose_bodies(
+        self: Arc<Self>,
+        round: CurrentRound,
+        ready: Vec<ReadyBody>,
+    ) -> Result<u64, Status> {
+        let (round, context) = (round.get_id(), round.decisions);
+        let bodies = self.open_round(round).await?;
+        if bodies.announcement != context.announcement {
+            return Err(describe_end(round));
+        }
+        let (stored, headers): (Vec<_>, Vec<_>) = ready.into_iter().unzip();
         let sign_report = |ids: &[SubmissionId]| {
             let reports = ids.iter().map(|&id| (id, BodyReport::Stored));
             self.sign_reports(&bodies, reports.collect())
@@ -153,7 +169,9 @@ impl Ingest {
         _ = has_decisions && failpoint::trigger("claims_checked");
         let commands = headers.iter().flatten().map(WaitingHeader::to_command);
         let commands = commands.chain(batches.into_iter().map(Command::Batch));
-        let log_index = self.propose_persistently(commands.collect()).await?;
+        let log_index = self
+            .propose_persistently(round.task, commands.collect())
+            .await?;
         trace_stage("decided", round, banks());
         _ = has_decisions && failpoint::trigger("decisions_logged");
         Ok(log_index)

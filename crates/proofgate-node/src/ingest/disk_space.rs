@@ -111,9 +111,10 @@ impl Ingest {
     async fn sample_disk_space(&self) -> Infallible {
         let mut body_bytes = 0;
         loop {
-            if let Some(context) = &self.leader_connection.get_state().context {
-                body_bytes = Body::get_length(&context.parameters) as u64;
-            }
+            let rounds = &self.leader_connection.get_state().rounds;
+            let lengths =
+                (rounds.values()).map(|it| Body::get_length(&it.context.parameters) as u64);
+            body_bytes = lengths.max().unwrap_or(body_bytes);
             let needed_bytes =
                 (self.replica.get()).map(|it| estimate_round_bytes(&it.applied.read()));
             let (space, directory) = (

@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
-use proofgate_core::{Body, SubmissionId, state::Command};
+use proofgate_core::{Body, RoundId, SubmissionId, state::Command};
 use proofgate_proto::upload::EAGER_BYTES;
 use tokio::{sync::oneshot, time::timeout};
 
@@ -45,10 +45,10 @@ impl Drop for Offer<'_> {
 impl Ingest {
     /// Offers `command`, which logs the header of `id`, to the batch of its body. Afterwards the caller must
     /// check whether it is in the log.
-    pub async fn offer_header(&self, id: SubmissionId, command: Command) {
+    pub async fn offer_header(&self, round: RoundId, id: SubmissionId, command: Command) {
         let state = self.leader_connection.get_state();
-        let is_small = (state.context.as_ref())
-            .is_some_and(|context| Body::get_length(&context.parameters) <= EAGER_BYTES);
+        let is_small = (state.find_round(round))
+            .is_some_and(|it| Body::get_length(&it.context.parameters) <= EAGER_BYTES);
         if !is_small || !self.takes_bodies() {
             return;
         }

@@ -30,8 +30,9 @@ const SLOW_START_ROUND_TRIP_COUNT: u32 = 10;
 
 /// Returns the length of a test transfer, if large bodies are arriving or are due.
 fn find_test_length(state: &ReceivedView) -> Option<usize> {
-    let body_length = Body::get_length(&state.context.as_ref()?.parameters);
-    let is_due = !state.view.is_quiet && state.view.remaining_ms > 0;
+    let open = state.rounds.values().filter(|it| it.remaining_ms > 0);
+    let body_length = (open.map(|round| Body::get_length(&round.context.parameters))).max()?;
+    let is_due = !state.view.is_quiet;
     (is_due && body_length >= MIN_BODY_BYTES).then(|| body_length.min(MAX_PROBE_BYTES as usize))
 }
 

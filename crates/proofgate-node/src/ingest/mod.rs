@@ -25,8 +25,8 @@ use std::{
 };
 
 use anyhow::Context;
-use proofgate_core::{Role, flow::PARTNER_DELAY_WINDOW};
-use proofgate_dataplane::body::{BodyStore, RoundBodies};
+use proofgate_core::{Role, RoundId, flow::PARTNER_DELAY_WINDOW};
+use proofgate_dataplane::body::{BodyStore, RoundBodies, TaskStores};
 use proofgate_proto::MIB;
 use proofgate_transport::{Router, Status};
 use tokio::{sync::Semaphore, time::Instant};
@@ -37,15 +37,15 @@ pub(crate) use self::{
 };
 use self::{
     bank_polls::BankPolls, batches::Batches, disk_space::DiskSpace, header_entry::WaitingHeaders,
-    heartbeat_limit::limit_entries, proof_queue::ProofQueue, read_monitor::LongestRead,
-    replication::PartnerLinks, reports::SignedReports, transfers::Transfers,
-    unreachable::UnreachableNodes,
+    heartbeat_limit::limit_entries, proof_queue::ProofQueue, replication::PartnerLinks,
+    reports::SignedReports, transfers::Transfers, unreachable::UnreachableNodes,
 };
 use crate::{
     claim_client::ClaimClient,
     delivery::Relay,
     files::{prepare_directory, retry_while_full},
     leader_connection::LeaderConnection,
+    longest_duration::LongestDuration,
     node::{Node, Tasks},
     raft::Replica,
     recent_event::RecentEvent,
@@ -103,7 +103,9 @@ pub(crate) struct Ingest {
     node: Arc<Node>,
     leader_connection: Arc<LeaderConnection>,
     address: Option<String>,
+    /// The store of the default task. Its memory and its disk are those of all tasks.
     pub store: Arc<BodyStore>,
+    stores: Arc<TaskStores>,
     /// The log of a coordinator. A dedicated node asks the leader instead.
     replica: OnceLock<Arc<Replica>>,
     pub claim_client: Arc<ClaimClient>,
@@ -117,7 +119,7 @@ pub(crate) struct Ingest {
     disk_stall: RecentEvent,
     disk_space: Arc<DiskSpace>,
     readers: Arc<Semaphore>,
-    longest_read: Arc<LongestRead>,
+    longest_read: Arc<LongestDuration>,
 }
 
 impl Ingest {
@@ -130,15 +132,16 @@ impl Ingest {
         let disk_space = DiskSpace::new(node.monitor.clone());
         let store = open_body_store(node, disk_space.clone())?;
         let reader_count = std::thread::available_parallelism()?.get();
-        let ingest = Arc::new_cyclic(|ingest| Self {
+        let ingest = Arc::new(Self {
             node: node.clone(),
             leader_connection: leader_connection.clone(),
             address,
+            stores: TaskStores::open(store.clone(), node.consortium.get_default_task())?,
             store,
             replica: OnceLock::new(),
             claim_client: ClaimClient::new(node, leader_connection),
             proofs: ProofQueue::default(),
-            batches: Batches::start(ingest),
+            batches: Batches::default(),
             headers: WaitingHeaders::default(),
             transfers: Transfers::default(),
             bank_polls: BankPolls::default(),
@@ -202,20 +205,23 @@ impl Ingest {
         placement.list_nodes().any(|it| it == self.node.principal)
     }
 
-    async fn open_round(&self, round: u64) -> Result<Arc<RoundBodies>, Status> {
+    async fn open_round(&self, round: RoundId) -> Result<Arc<RoundBodies>, Status> {
         let round = self.leader_connection.get_round(round).await?;
-        self.store.open_round(round.context, || round.digest).await
+        let store = self.stores.open_store(round.get_id().task).await?;
+        store.open_round(round.context, || round.digest).await
     }
 
     async fn delete_ended_rounds(self: Arc<Self>) -> Infallible {
         let mut receiver = self.leader_connection.subscribe_to_retention();
         loop {
             (receiver.changed().await).expect("the connection holds the sender");
-            let retention = receiver.borrow_and_update().clone();
-            self.proofs.forget_ended(retention.certified_count);
-            self.store
-                .delete_ended(retention.certified_count, &retention.proof_rounds)
-                .await;
+            let retentions = receiver.borrow_and_update().clone();
+            for (task, retention) in retentions {
+                (self.proofs).forget_ended(task.to_round(retention.certified_count));
+                if let Some(store) = self.stores.find_store(task) {
+                    (store.delete_ended(retention.certified_count, &retention.proof_rounds)).await;
+                }
+            }
         }
     }
 }

@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    BankSigned, Header, Signed, SubmissionId,
+    BankSigned, Header, LatestRounds, RoundId, Signed, SubmissionId,
     decision::Verdicts,
     state::BodyReport,
     timeouts::{VERIFIER_POLL_TIMEOUT, count_batch_submissions},
@@ -62,30 +62,36 @@ pub(super) struct ProofQueue {
 
 #[derive(Default)]
 struct QueueState {
-    bodies: Option<Arc<RoundBodies>>,
+    rounds: LatestRounds<RoundQueue>,
+    /// When a verifier last took proofs.
+    taken_at: Option<Instant>,
+}
+
+struct RoundQueue {
+    bodies: Arc<RoundBodies>,
     /// A bank can upload a body many times, but it is verified here once.
     requested: HashSet<SubmissionId>,
     waiting: VecDeque<(SubmissionId, Request)>,
     taken: HashMap<SubmissionId, Request>,
-    /// When a verifier last took proofs.
-    taken_at: Option<Instant>,
 }
 
 impl ProofQueue {
     /// Queues `request`, unless no verifier is polling or has been at work within `limit`.
     fn add_request(&self, bodies: &Arc<RoundBodies>, request: Request, limit: Duration) {
         let (id, mut state) = (request.header.statement.compute_id(), self.state.lock());
-        if (state.bodies.as_ref()).is_none_or(|known| known.context.round < bodies.context.round) {
-            *state = QueueState {
-                bodies: Some(bodies.clone()),
-                ..QueueState::default()
-            };
-        }
         let has_verifier = Arc::strong_count(&self.poll_token) > 1
             || state.taken_at.is_some_and(|time| time.elapsed() < limit);
-        let is_current = (state.bodies.as_ref()).is_some_and(|known| Arc::ptr_eq(known, bodies));
-        if has_verifier && is_current && state.requested.insert(id) {
-            state.waiting.push_back((id, request));
+        let create_queue = || RoundQueue {
+            bodies: bodies.clone(),
+            requested: HashSet::new(),
+            waiting: VecDeque::new(),
+            taken: HashMap::new(),
+        };
+        if let Some(queue) = state.rounds.get_or_create(bodies.get_id(), create_queue)
+            && has_verifier
+            && queue.requested.insert(id)
+        {
+            queue.waiting.push_back((id, request));
             self.request_added.notify_one();
         }
     }
@@ -99,30 +105,31 @@ impl ProofQueue {
         }
     }
 
+    /// Takes one batch, of the round whose first request expires soonest. So no task's burst starves another.
     fn try_take_requests(&self) -> Option<TakenBodies> {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
-        let (bodies, mut headers) = (state.bodies.clone()?, Vec::new());
+        let get_expiry = |queue: &RoundQueue| Some(queue.waiting.front()?.1.latest_start);
+        let queues = state.rounds.list_values_mut();
+        let queue = (queues.filter(|it| !it.waiting.is_empty())).min_by_key(|it| get_expiry(it))?;
+        let (bodies, mut headers) = (queue.bodies.clone(), Vec::new());
         while headers.len() < count_batch_submissions(bodies.get_body_length())
-            && let Some((id, request)) = state.waiting.pop_front()
+            && let Some((id, request)) = queue.waiting.pop_front()
         {
             if now < request.latest_start && !request.responder.is_closed() {
                 headers.push(request.header.clone());
-                state.taken.insert(id, request);
+                queue.taken.insert(id, request);
                 state.taken_at = Some(now);
             }
         }
-        if !state.waiting.is_empty() {
+        if state.rounds.list_values().any(|it| !it.waiting.is_empty()) {
             self.request_added.notify_one();
         }
         (!headers.is_empty()).then_some((bodies, headers))
     }
 
-    /// Ends the round's requests, and releases its bodies.
-    pub fn forget_ended(&self, certified_count: u64) {
-        let mut state = self.state.lock();
-        if (state.bodies.as_ref()).is_some_and(|known| known.context.round <= certified_count) {
-            *state = QueueState::default();
-        }
+    /// Ends the requests of the rounds up to `last_ended`, and releases their bodies.
+    pub fn forget_ended(&self, last_ended: RoundId) {
+        self.state.lock().rounds.remove_ended(last_ended);
     }
 }
 
@@ -157,26 +164,26 @@ impl Ingest {
             received,
         ) = (result, self.leader_connection.get_state());
         let announcement = verdicts.statement.announcement;
-        let bodies = self.proofs.state.lock().bodies.clone();
-        let Some((bodies, context)) =
-            bodies
-                .zip(received.decisions.as_ref())
-                .filter(|(bodies, context)| {
-                    [bodies.announcement, context.announcement] == [announcement; 2]
-                })
-        else {
+        let mut rounds = received.rounds.values();
+        let Some(round) = rounds.find(|round| round.digest == announcement) else {
             return Ok(());
         };
-        if let Err(violation) = context.verify_statement(&verdicts, announcement) {
+        if let Err(violation) = round.decisions.verify_statement(&verdicts, announcement) {
             (self.node.monitor).report_violation(peer.principal, &violation);
             return Err(to_rejection(&violation));
         }
         let mut state = self.proofs.state.lock();
-        released.iter().for_each(|id| drop(state.taken.remove(id)));
+        let mut queues = state.rounds.list_values_mut();
+        let Some(queue) = queues.find(|queue| queue.bodies.announcement == announcement) else {
+            return Ok(());
+        };
+        let bodies = queue.bodies.clone();
+        released.iter().for_each(|id| drop(queue.taken.remove(id)));
         let ids = verdicts.statement.verdicts.iter().map(|it| it.submission);
         let requests = (ids.zip(claims))
-            .filter_map(|(id, claims)| Some((id, state.taken.remove(&id)?, claims)));
+            .filter_map(|(id, claims)| Some((id, queue.taken.remove(&id)?, claims)));
         let requests: Vec<_> = requests.collect();
+        drop(queues);
         drop(state);
         let copies = requests.iter().filter(|(_, request, _)| request.is_copy);
         let copies: Vec<_> = copies.map(|&(id, ..)| (id, BodyReport::Stored)).collect();
@@ -211,7 +218,7 @@ pub(super) async fn handle_take(
         return Ok(None);
     };
     failpoint::trigger("proofs_requested");
-    let round = bodies.context.round;
+    let round = bodies.get_id();
     trace_stage("taken", round, headers.iter().map(|it| it.statement.bank));
     let byte_count = headers.len() * bodies.get_body_length();
     let read = move |header: Arc<BankSigned<Header>>| {

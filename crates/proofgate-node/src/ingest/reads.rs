@@ -64,14 +64,14 @@ pub(super) async fn handle_read_proof(
     _: Peer,
     ReadProof { round, submission }: ReadProof,
 ) -> Result<Bytes, Status> {
-    let store = ingest.store.clone();
+    let store = ingest.stores.find_store(round.task);
     let proof = ingest
-        .read_bodies(move || store.read_proof(round, submission))
+        .read_bodies(move || store.map_or(Ok(None), |it| it.read_proof(round.number, submission)))
         .await
         .map_err(to_retry)?;
     proof.ok_or_else(|| {
         Status::not_found(format!(
-            "this node stores no proof of bank {} in round {round}",
+            "this node stores no proof of bank {} in {round}",
             submission.bank
         ))
     })

@@ -122,12 +122,8 @@ impl UploadPlan for CopyPlan {
         let UploadStatus::Copied { report, verdicts } = status else {
             return None;
         };
-        let context = self
-            .ingest
-            .leader_connection
-            .get_state()
-            .decisions
-            .clone()?;
+        let received = self.ingest.leader_connection.get_state();
+        let context = &received.find_round(self.bodies.get_id())?.decisions;
         let (id, reports) = (self.upload.header.statement.compute_id(), &report.statement);
         let is_valid = report.signer == target
             && reports.reports.contains(&(id, BodyReport::Stored))
@@ -169,7 +165,8 @@ impl UploadPlan for CopyPlan {
         let view = &self.ingest.leader_connection.get_state().view;
         let holder_number = self.call_count.fetch_add(1, Relaxed) + 2;
         let upload = Upload {
-            needs_verdict: holder_number <= view.verdict_site_count as usize
+            needs_verdict: holder_number
+                <= view.get_task(self.bodies.get_id().task).verdict_site_count as usize
                 || holder_number > view.get_copy_count(),
             awaits_credit: false,
             ..self.upload.clone()

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use proofgate_core::{
-    Principal, Signed, SubmissionId,
+    Principal, RoundId, Signed, SubmissionId, TaskId,
     decision::SubmissionBatch,
     encoding::count_bytes,
     state::{BodyReport, BodyReports, Command},
@@ -43,11 +43,12 @@ impl Ingest {
     ) -> Result<u64, Status> {
         let signed = vec![self.sign_reports(bodies, reports)];
         let batch = SubmissionBatch::from_reports(bodies.context.round, signed);
-        self.propose_persistently(vec![Command::Batch(batch)]).await
+        self.propose_persistently(bodies.get_id().task, vec![Command::Batch(batch)])
+            .await
     }
 
     /// Logs that this node lacks these bodies. If that fails, the next read reports it again.
-    pub(super) async fn report_lost(&self, round: u64, submissions: &[SubmissionId]) {
+    pub(super) async fn report_lost(&self, round: RoundId, submissions: &[SubmissionId]) {
         if !submissions.is_empty()
             && let Ok(bodies) = self.open_round(round).await
         {
@@ -59,8 +60,12 @@ impl Ingest {
         }
     }
 
-    pub(super) async fn propose_persistently(&self, commands: Vec<Command>) -> Result<u64, Status> {
-        let (request, start) = (ProposeBatches(commands), Instant::now());
+    pub(super) async fn propose_persistently(
+        &self,
+        task: TaskId,
+        commands: Vec<Command>,
+    ) -> Result<u64, Status> {
+        let (request, start) = (ProposeBatches { task, commands }, Instant::now());
         loop {
             let result = match self.replica.get() {
                 Some(replica) => log_batches(replica, self.node.principal, request.clone()).await,
@@ -87,8 +92,9 @@ impl Ingest {
 pub(crate) async fn log_batches(
     replica: &Replica,
     sender: Principal,
-    ProposeBatches(mut commands): ProposeBatches,
+    ProposeBatches { task, mut commands }: ProposeBatches,
 ) -> Result<u64, Status> {
+    replica.applied.check_task(task)?;
     let _permit = replica
         .proposed_bytes
         .acquire_permit(sender, count_bytes(&commands))

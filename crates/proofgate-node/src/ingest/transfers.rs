@@ -12,7 +12,9 @@ use std::{
 
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use proofgate_core::{BankId, SubmissionId, closing::UploadProgress, state::MAX_ATTEMPTS};
+use proofgate_core::{
+    BankId, LatestRounds, RoundId, SubmissionId, closing::UploadProgress, state::MAX_ATTEMPTS,
+};
 use proofgate_dataplane::body::{Origin, Transfer};
 use proofgate_proto::upload::UploadStatus;
 use proofgate_transport::Status;
@@ -34,7 +36,7 @@ pub(super) struct Transfers {
     next_key: AtomicU64,
     completed_count: AtomicU64,
     /// The latest round in which each bank has sent a whole body.
-    completed_rounds: Mutex<HashMap<BankId, u64>>,
+    completed_banks: Mutex<LatestRounds<HashSet<BankId>>>,
     open: Mutex<HashMap<u64, ListedTransfer>>,
     /// The end of the latest transfer that has succeeded.
     pub last_success: RecentEvent,
@@ -80,8 +82,9 @@ impl Transfers {
     }
 
     /// Notes that `bank` has sent a whole body. It counts once per round, however often it repeats that.
-    pub fn record_completion(&self, bank: BankId, round: u64) {
-        if self.completed_rounds.lock().insert(bank, round) != Some(round) {
+    pub fn record_completion(&self, bank: BankId, round: RoundId) {
+        let mut rounds = self.completed_banks.lock();
+        if (rounds.get_or_create(round, HashSet::new)).is_some_and(|banks| banks.insert(bank)) {
             self.completed_count.fetch_add(1, Relaxed);
         }
     }
@@ -153,7 +156,10 @@ mod tests {
     fn repeated_upload_counts_once_per_bank_and_round() {
         let transfers = Transfers::default();
         for (bank, round, expected_count) in [(1, 1, 1), (1, 1, 1), (2, 1, 2), (1, 2, 3)] {
-            transfers.record_completion(BankId(bank), round);
+            transfers.record_completion(
+                BankId(bank),
+                proofgate_core::TaskId::default().to_round(round),
+            );
             assert_eq!(transfers.count_completed(), expected_count);
         }
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use proofgate_core::{BankId, Principal, timeouts::NODE_LOST_TIMEOUT};
+use proofgate_core::{BankId, LatestRounds, Principal, timeouts::NODE_LOST_TIMEOUT};
 use proofgate_proto::upload::Upload;
 
 use crate::{
@@ -20,16 +20,16 @@ const MIN_BANK_COUNT: usize = 3;
 
 /// The banks that have sent their bodies to this node because another did not answer, in the latest round.
 #[derive(Default)]
-pub(super) struct UnreachableNodes(Mutex<(u64, BTreeMap<Principal, BTreeSet<BankId>>)>);
+pub(super) struct UnreachableNodes(Mutex<LatestRounds<BTreeMap<Principal, BTreeSet<BankId>>>>);
 
 impl UnreachableNodes {
     /// Records the nodes that a bank's completed `upload` names.
     pub fn record_upload(&self, upload: &Upload, node: &Arc<Node>, leader: &Arc<LeaderConnection>) {
         let (header, view) = (&upload.header.statement, &leader.get_state().view);
-        let (round, banks_by_node) = &mut *self.0.lock();
-        if std::mem::replace(round, header.round) != header.round {
-            banks_by_node.clear();
-        }
+        let mut rounds = self.0.lock();
+        let Some(banks_by_node) = rounds.get_or_create(header.get_round_id(), BTreeMap::new) else {
+            return;
+        };
         let mut is_alarm_due = false;
         for &node in &upload.unreachable_nodes {
             if view.find_ingest(node).is_some_and(|it| is_up(it.silent_ms)) {
@@ -43,7 +43,7 @@ impl UnreachableNodes {
             let suspects =
                 Vec::from_iter(nodes.filter_map(|(&node, _)| view.find_ingest(node).cloned()));
             tokio::spawn(report_suspects(
-                *round,
+                header.round,
                 suspects,
                 node.clone(),
                 leader.clone(),

@@ -97,14 +97,14 @@ impl OpenUpload {
 
     /// Shows the sender that this node can make progress, and returns why the sender should go elsewhere.
     async fn send_statuses(&self) -> Status {
-        let (ingest, round) = (&self.ingest, self.upload.header.statement.round);
+        let (ingest, round) = (&self.ingest, self.upload.header.statement.get_round_id());
         let mut is_left_out = ingest.leader_connection.subscribe_to_left_out();
         loop {
             _ = timeout(STATUS_INTERVAL, is_left_out.changed()).await;
             ingest.leader_connection.end_quiet_interval();
             let view = &ingest.leader_connection.get_state().view;
-            if view.certified_count >= round {
-                return Status::failed_precondition(format!("round {round} has ended"));
+            if view.has_ended(round) {
+                return Status::failed_precondition(format!("{round} has ended"));
             }
             let is_unfinished = self.transfer.count_received_bytes() < self.upload.length;
             let has_alternative = self.upload.unreachable_nodes.is_empty();
@@ -143,7 +143,7 @@ impl OpenUpload {
     ) -> Result<UploadStatus, Status> {
         let (ingest, header) = (&self.ingest, &self.upload.header);
         let bodies = ingest
-            .open_round(self.upload.header.statement.round)
+            .open_round(self.upload.header.statement.get_round_id())
             .await?;
         let length_check =
             Refusal::check_length("body", bodies.get_body_length(), self.upload.length);
@@ -225,7 +225,7 @@ impl OpenUpload {
             if is_new {
                 (ingest.node.monitor.metrics).record_upload(bodies.get_body_length());
             }
-            (ingest.transfers).record_completion(self.id.bank, header.statement.round);
+            (ingest.transfers).record_completion(self.id.bank, header.statement.get_round_id());
             (ingest.unreachable_nodes).record_upload(
                 &self.upload,
                 &ingest.node,
@@ -340,7 +340,11 @@ impl OpenUpload {
             failpoint::wait_while_armed("body_received").await;
         }
         received.commit().await?;
-        trace_stage("stored", self.upload.header.statement.round, [self.id.bank]);
+        trace_stage(
+            "stored",
+            self.upload.header.statement.get_round_id(),
+            [self.id.bank],
+        );
         failpoint::trigger(match self.origin {
             Origin::Bank => "body_stored",
             Origin::Node => "replica_stored",

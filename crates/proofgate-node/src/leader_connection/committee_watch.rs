@@ -10,7 +10,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     Committee, CoordinatorId, Principal,
-    retention::{REQUIRED_WITNESS_COUNT, Retention},
+    retention::{REQUIRED_WITNESS_COUNT, Retention, Retentions},
     timeouts::{
         COORDINATOR_POLL_INTERVAL, HEARTBEAT_TIMEOUT, NODE_LOST_TIMEOUT, PROBE_TIMEOUT, RETRY_DELAY,
     },
@@ -29,7 +29,7 @@ use crate::rpc::{CommitteeNews, GetCommitteeChanges};
 type Witnesses = BTreeMap<CoordinatorId, BTreeSet<CoordinatorId>>;
 
 impl LeaderConnection {
-    pub fn subscribe_to_retention(&self) -> watch::Receiver<Retention> {
+    pub fn subscribe_to_retention(&self) -> watch::Receiver<Retentions> {
         self.retention.subscribe()
     }
 
@@ -89,15 +89,10 @@ impl LeaderConnection {
             if committee.find_member(witness).is_none() {
                 continue;
             }
-            let retention = Retention {
-                certified_count: news.certified_count,
-                proof_rounds: news.proof_rounds,
-            };
             // The view may list a coordinator under several addresses.
-            answers.insert(witness, retention);
-            let distinct = Vec::from_iter(answers.values().cloned());
-            if let Some(retention) = Retention::combine_answers(&distinct) {
-                self.retention.send_replace(retention);
+            answers.insert(witness, news.retentions);
+            if answers.len() >= REQUIRED_WITNESS_COUNT {
+                (self.retention).send_replace(Retention::combine_tasks(answers.values()));
             }
         }
         false

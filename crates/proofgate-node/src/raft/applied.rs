@@ -10,7 +10,7 @@ use std::{
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use proofgate_core::{
-    BankId, CoordinatorId, Principal,
+    BankId, CoordinatorId, Principal, RoundId, TaskId,
     closing::TickTotals,
     state::{Changes, ClusterState, Command, Phase, Round, RoundCommand, Subject},
     timeouts::Timeouts,
@@ -36,6 +36,7 @@ pub(crate) struct RoundNumbers {
 }
 
 pub(crate) struct AppliedState {
+    task: TaskId,
     state: RwLock<ClusterState>,
     index: watch::Sender<u64>,
     /// Changes with every entry but those that only process the submissions of an open round.
@@ -59,6 +60,7 @@ impl AppliedState {
     pub fn new(state: ClusterState, index: u64) -> Self {
         Self {
             round_numbers: watch::Sender::new(get_round_numbers(&state)),
+            task: state.get_task(),
             state: RwLock::new(state),
             index: watch::Sender::new(index),
             structure: watch::Sender::new(()),
@@ -84,6 +86,17 @@ impl AppliedState {
             .as_ref()
             .filter(|round| round.get_number() == number)
             .map(inspect)
+    }
+
+    /// Returns round `number` of the task of this state.
+    pub fn get_round_id(&self, number: u64) -> RoundId {
+        self.task.to_round(number)
+    }
+
+    /// Fails unless this is the state of `task`. The number of a round means nothing in another.
+    pub fn check_task(&self, task: TaskId) -> Result<(), Status> {
+        ((self.task == task).then_some(()))
+            .ok_or_else(|| Status::unavailable(format!("this coordinator has no task {task}")))
     }
 
     /// Lists the members of the latest committee, except for `own`.

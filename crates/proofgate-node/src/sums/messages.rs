@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use proofgate_core::{
-    BankId, BlobRef, SubmissionId,
+    BankId, BlobRef, RoundId, SubmissionId,
     closing::{ClassSum, WeightCorrection},
 };
 use proofgate_transport::Endpoint;
@@ -12,7 +12,7 @@ use proofgate_transport::Endpoint;
 #[derive(Debug)]
 pub struct FoldJob {
     /// The round.
-    pub round: u64,
+    pub round: RoundId,
     /// Differs between attempts, so that none gets the cached ranges of another.
     pub nonce: u64,
     /// The holders, each with the bodies that it adds.
@@ -65,7 +65,7 @@ pub struct ReduceRange {
 #[derive(Clone, Debug)]
 pub struct SumRange {
     /// The round.
-    pub round: u64,
+    pub round: RoundId,
     /// The submissions.
     pub submissions: Vec<SubmissionId>,
     /// Their weights, except for those of 1.

@@ -62,8 +62,9 @@ impl Reducer {
         }
         let context = self
             .leader_connection
-            .get_context(request.job.round)
-            .await?;
+            .get_round(request.job.round)
+            .await?
+            .context;
         check_blocks(&context.parameters, &request.blocks)?;
         let key = Digest::compute(&schema::ReduceRange::encode_value(&request));
         let start_reduction = || {

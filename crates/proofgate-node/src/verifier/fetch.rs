@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, future::join_all};
-use proofgate_core::{Body, Header, Principal, timeouts::CALL_TIMEOUT};
+use proofgate_core::{Body, Header, Principal, RoundId, timeouts::CALL_TIMEOUT};
 use proofgate_proof::RoundContext;
 use proofgate_transport::{Endpoint, Rpc, Status, call_hedged};
 
@@ -74,8 +74,10 @@ impl Fetcher<'_> {
 
     fn compute_hedge_delay(&self, body_count: usize) -> Duration {
         let byte_count = body_count * Body::get_length(&self.context.parameters);
-        MIN_HEDGE_DELAY.max(self.state.get_min_hedge_delay(self.context.round))
-            + 2 * self.view.get_timeouts().round_trip
+        MIN_HEDGE_DELAY.max(
+            self.state
+                .get_min_hedge_delay(RoundId::from(&**self.context)),
+        ) + 2 * self.view.get_timeouts().round_trip
             + Duration::from_secs_f64(byte_count as f64 / MIN_FETCH_RATE)
     }
 
@@ -93,7 +95,9 @@ impl Fetcher<'_> {
     ) -> Result<R::Response, Status> {
         let call =
             (self.node.sum_client).call_bulk(self.find_endpoint(holder)?, request, CALL_TIMEOUT);
-        self.state.measure_fetch(self.context.round, call).await
+        self.state
+            .measure_fetch(RoundId::from(&**self.context), call)
+            .await
     }
 
     async fn fetch_projected(
@@ -103,7 +107,7 @@ impl Fetcher<'_> {
     ) -> Result<Vec<Fetched>, Status> {
         let headers = || group.iter().map(|submission| &submission.header.statement);
         let request = FetchProofs {
-            round: self.context.round,
+            round: RoundId::from(&**self.context),
             submissions: headers().map(|header| header.compute_id()).collect(),
         };
         let proofs = self.call_holder(source, request).await?;
@@ -145,7 +149,7 @@ impl Fetcher<'_> {
         let mut body = BytesMut::new();
         while body.len() < length {
             let request = ReadBody {
-                round: context.round,
+                round: RoundId::from(&*context),
                 submission: header.statement.compute_id(),
                 offset: body.len() as u64,
             };

@@ -8,16 +8,18 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::SubmissionId;
+use proofgate_core::{RoundId, SubmissionId};
 use proofgate_transport::Status;
 use tokio::{sync::OnceCell, time::Instant};
+
+use crate::longest_duration::LongestDuration;
 
 type Download = OnceCell<Result<Bytes, Status>>;
 
 #[derive(Default)]
 pub(super) struct FetchState {
-    /// The latest round, and the duration of its longest fetch that has succeeded.
-    longest_fetch: Mutex<(u64, Duration)>,
+    /// Only fetches that have succeeded count.
+    longest_fetch: LongestDuration,
     /// The downloads in progress. A lease that expires during one may be granted to this verifier again.
     downloads: Mutex<HashMap<SubmissionId, Weak<Download>>>,
 }
@@ -26,20 +28,18 @@ impl FetchState {
     /// Runs `fetch`, and records its duration if it succeeds. One slow holder loses to its hedge, and does not count.
     pub async fn measure_fetch<T>(
         &self,
-        round: u64,
+        round: RoundId,
         fetch: impl Future<Output = Result<T, Status>>,
     ) -> Result<T, Status> {
         let start = Instant::now();
         let response = fetch.await?;
-        let mut longest = self.longest_fetch.lock();
-        *longest = (round, start.elapsed()).max(*longest);
+        self.longest_fetch.record_duration(round, start.elapsed());
         Ok(response)
     }
 
     /// Returns the time within which a fetch of `round` is not unusually slow.
-    pub fn get_min_hedge_delay(&self, round: u64) -> Duration {
-        let (latest_round, duration) = *self.longest_fetch.lock();
-        duration * 2 * u32::from(latest_round == round)
+    pub fn get_min_hedge_delay(&self, round: RoundId) -> Duration {
+        self.longest_fetch.get_longest(round) * 2
     }
 
     /// Returns the result of the download of `id` that is in progress, or else that of `download`.
@@ -65,7 +65,7 @@ impl FetchState {
 
 #[cfg(test)]
 mod tests {
-    use proofgate_core::{BankId, Digest};
+    use proofgate_core::{BankId, Digest, TaskId};
     use tokio::time::sleep;
 
     use super::*;
@@ -78,12 +78,17 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn hedge_delay_follows_the_longest_success_of_the_round() {
-        let state = FetchState::default();
+        let (state, task) = (FetchState::default(), TaskId::default());
         for (seconds, body) in [(3, Some("body")), (10, None), (1, Some("body"))] {
-            _ = state.measure_fetch(1, download_after(seconds, body)).await;
+            _ = state
+                .measure_fetch(task.to_round(1), download_after(seconds, body))
+                .await;
         }
-        assert_eq!(state.get_min_hedge_delay(1), Duration::from_secs(6));
-        assert_eq!(state.get_min_hedge_delay(2), Duration::ZERO);
+        assert_eq!(
+            state.get_min_hedge_delay(task.to_round(1)),
+            Duration::from_secs(6)
+        );
+        assert_eq!(state.get_min_hedge_delay(task.to_round(2)), Duration::ZERO);
     }
 
     #[tokio::test(start_paused = true)]

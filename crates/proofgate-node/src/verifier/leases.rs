@@ -2,7 +2,10 @@
 
 use std::{convert::Infallible, sync::Arc};
 
-use proofgate_core::timeouts::{CALL_TIMEOUT, RETRY_DELAY, VERIFIER_POLL_TIMEOUT};
+use proofgate_core::{
+    RoundId,
+    timeouts::{CALL_TIMEOUT, RETRY_DELAY, VERIFIER_POLL_TIMEOUT},
+};
 use proofgate_transport::Status;
 use tokio::time::sleep;
 
@@ -42,16 +45,18 @@ impl Verifier {
             lease = self.request_lease(true).await?;
         }
         let Some(Lease {
-            round: number,
+            round: round_id,
             mut submissions,
         }) = lease
         else {
             return Ok(());
         };
-        let round = leader.get_round(number).await?;
+        let round = leader.get_round(round_id).await?;
         while !submissions.is_empty() {
-            let (checked, mut results) =
-                (self.verify_leased(number, &submissions).await?, Vec::new());
+            let (checked, mut results) = (
+                self.verify_leased(round_id, &submissions).await?,
+                Vec::new(),
+            );
             for (mut leased, checked) in std::mem::take(&mut submissions).into_iter().zip(checked) {
                 // If the source was of no use, the verifier projects the whole body itself.
                 match checked.is_none() && leased.source.take().is_some() {
@@ -59,20 +64,20 @@ impl Verifier {
                     false => results.push((leased.header.statement.compute_id(), checked)),
                 }
             }
-            let report = ReportVerdicts(number, self.sign_verdicts(&round, results));
+            let report = ReportVerdicts(round_id, self.sign_verdicts(&round, results));
             // If the report is lost, the lease expires.
             leader.call_leader(report, CALL_TIMEOUT).await?;
         }
         Ok(())
     }
 
-    /// Fetches and verifies `submissions` of round `number`, and returns one result for each.
+    /// Fetches and verifies `submissions` of `round_id`, and returns one result for each.
     pub async fn verify_leased(
         &self,
-        number: u64,
+        round_id: RoundId,
         submissions: &[LeasedSubmission],
     ) -> Result<Vec<Checked>, Status> {
-        let round = self.leader_connection.get_round(number).await?;
+        let round = self.leader_connection.get_round(round_id).await?;
         let fetcher = Fetcher {
             node: &self.node,
             state: &self.fetch_state,

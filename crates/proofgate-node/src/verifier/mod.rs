@@ -10,6 +10,7 @@ mod leases;
 mod pool;
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
@@ -130,12 +131,13 @@ impl Verifier {
 
     /// Derives the generators of each round before its first proof arrives.
     async fn prepare_rounds(self: Arc<Self>) -> Infallible {
-        let (mut states, mut prepared) = (self.leader_connection.subscribe(), None);
+        let (mut states, mut prepared) = (self.leader_connection.subscribe(), BTreeMap::new());
         loop {
-            if let Some(round) = self.leader_connection.get_state().get_round()
-                && prepared.replace(round.context.parameters) != Some(round.context.parameters)
-            {
-                _ = self.holder_pool.check_proofs(&round, Vec::new()).await;
+            for (&task, round) in &self.leader_connection.get_state().rounds {
+                let parameters = round.context.parameters;
+                if prepared.insert(task, parameters) != Some(parameters) {
+                    _ = self.holder_pool.check_proofs(round, Vec::new()).await;
+                }
             }
             (states.changed().await).expect("the connection holds the sender");
         }
@@ -153,7 +155,7 @@ impl Verifier {
             true => Vec::new().into_iter(),
             false => pool.check_proofs(round, proofs).await?.into_iter(),
         };
-        trace_stage("verified", round.context.round, banks);
+        trace_stage("verified", round.get_id(), banks);
         failpoint::trigger("proofs_verified");
         let add_result = |fetched: Fetched| Some((fetched?.0, results.next()??));
         Ok(fetched.into_iter().map(add_result).collect())

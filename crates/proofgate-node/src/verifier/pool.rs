@@ -1,6 +1,6 @@
 //! The threads that verify proofs. The proofs of several requests share a batch, and so its fixed cost.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use proofgate_core::{
     Body,
@@ -48,13 +48,15 @@ impl ProofPool {
         let leader_connection = leader_connection.clone();
         let get_interval = move || {
             let state = leader_connection.get_state();
-            state.context.as_ref().map_or(BATCH_INTERVAL, |context| {
+            let intervals = state.rounds.values().map(|round| {
+                let context = &round.context;
                 state.view.get_timeouts().compute_verification_interval(
                     context.parameters.get_generator_count(),
                     Body::get_length(&context.parameters),
-                    Duration::from_millis(state.view.remaining_ms),
+                    Duration::from_millis(round.remaining_ms),
                 )
-            })
+            });
+            intervals.min().unwrap_or(BATCH_INTERVAL)
         };
         let (node, running) = (node.clone(), Arc::new(RwLock::new(())));
         let lock = running.clone();
@@ -88,45 +90,60 @@ impl ProofPool {
     }
 }
 
+/// Verifies the proofs of each round among `requests` as one batch, and returns the results of each request.
 async fn verify_requests(
     node: Arc<Node>,
     child: Option<Arc<ChildProcess>>,
     hang_detected: Arc<Notify>,
-    mut requests: Vec<Request>,
+    requests: Vec<Request>,
 ) -> Result<Arc<Vec<BatchResult>>, Status> {
-    let rounds = requests.iter().map(|(round, _)| round);
-    let latest = rounds.max_by_key(|round| round.context.round);
-    let latest = latest.expect("a batch is not empty").clone();
-    let (mut proofs, mut lengths) = (Vec::new(), Vec::new());
-    for (round, own) in &mut requests {
-        own.retain(|_| round.digest == latest.digest);
-        lengths.push(own.len());
-        proofs.append(own);
+    let (mut batches, mut lengths) = (BTreeMap::new(), Vec::new());
+    for (round, mut proofs) in requests {
+        lengths.push((round.digest, proofs.len()));
+        let (_, batch) = (batches.entry(round.digest)).or_insert((round, Vec::new()));
+        batch.append(&mut proofs);
     }
+    let mut results = BTreeMap::new();
+    for (digest, batch) in batches {
+        let checked = verify_batch(&node, child.as_ref(), &hang_detected, batch).await;
+        results.insert(digest, checked.into_iter());
+    }
+    let split = |(digest, length)| {
+        let remaining = results.get_mut(&digest).into_iter().flatten();
+        remaining.take(length).collect()
+    };
+    Ok(Arc::new(lengths.into_iter().map(split).collect()))
+}
+
+async fn verify_batch(
+    node: &Node,
+    child: Option<&Arc<ChildProcess>>,
+    hang_detected: &Notify,
+    (round, proofs): Request,
+) -> BatchResult {
     let started_at = Instant::now();
-    let timeout = compute_hang_timeout(latest.context.parameters.get_dimension());
+    let timeout = compute_hang_timeout(round.context.parameters.get_dimension());
     let batch = ProofBatch {
-        announcement: latest.announcement,
+        announcement: round.announcement,
         proofs,
     };
     let check = async {
-        match &child {
+        match child {
             Some(child) => child.check_proofs(batch).await,
             None => run_blocking(move || batch.check_proofs()).await,
         }
     };
-    let mut results = tokio::select! {
-        results = check => results.into_iter(),
+    let results = tokio::select! {
+        results = check => results,
         () = sleep_in_steps(timeout) => {
             hang_detected.notify_one();
             // An answer would release the proofs, and hide them from the leader's count of crashes.
             return std::future::pending().await;
         }
     };
-    let proof_count = results.as_slice().iter().flatten().count();
+    let proof_count = results.iter().flatten().count();
     (node.monitor.metrics).record_verification(proof_count, started_at.elapsed());
-    let split = |length| results.by_ref().take(length).collect();
-    Ok(Arc::new(lengths.into_iter().map(split).collect()))
+    results
 }
 
 /// Sleeps for `duration`. A pause of the process, however long, counts as one step.

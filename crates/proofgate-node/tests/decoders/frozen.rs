@@ -72,7 +72,7 @@ fn describe_schema() -> BTreeSet<String> {
     lines.into_iter().filter(is_own).map(shorten).collect()
 }
 
-/// The parts of the frozen schema that only nodes of release 0.2 send to each other. Nodes are upgraded together.
+/// The parts of the frozen schema that only earlier releases send, and that nothing stores.
 const RETIRED: &[&str] = &[
     "/Node/ReportBodies(",
     "ReportBodies.",
@@ -80,6 +80,20 @@ const RETIRED: &[&str] = &[
     "ReportVerdicts.released ",
     "ReportVerdicts.verdicts ",
     "Lease.has_backlog ",
+    "CheckMaskClaims.round = 1:",
+    "CommitteeNews.certified_count ",
+    "CommitteeNews.proof_rounds ",
+    "FetchProofs.round = 1:",
+    "FoldJob.round = 1:",
+    "Lease.round = 1:",
+    "ReadBody.round = 1:",
+    "ReadProof.round = 1:",
+    "ReportVerdicts.round = 1:",
+    "SumRange.round = 1:",
+    "View.announcement ",
+    "View.certified_count ",
+    "View.public_blobs ",
+    "View.waits ",
     "RecordUpdate.observation ",
     "RecordVersion.observation_version ",
 ];

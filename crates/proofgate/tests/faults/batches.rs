@@ -167,7 +167,7 @@ async fn ingest_node_gets_neither_unbounded_claim_checks_nor_void_log_entries() 
     ] {
         let submissions = vec![(id, vec![Err(id.digest); claim_count]); submission_count];
         let request = CheckMaskClaims {
-            round: round.number,
+            round: round.id,
             request: ClaimRequest {
                 subsets,
                 submissions,
@@ -193,7 +193,10 @@ async fn ingest_node_gets_neither_unbounded_claim_checks_nor_void_log_entries() 
         let batch = Command::Batch(SubmissionBatch::from_reports(number, reports.clone()));
         let log_index = wait_for("the leader's answer", async || {
             let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
-            let request = ProposeBatches(vec![batch.clone()]);
+            let request = ProposeBatches {
+                task: round.id.task,
+                commands: vec![batch.clone()],
+            };
             client.call(&leader, request, CALL_TIMEOUT).await.ok()
         });
         log_indexes.push(log_index.await);

@@ -205,12 +205,13 @@ async fn ingest_node_that_loses_and_stores_a_body_in_turn_spends_its_budget() {
             reports: vec![(id, report); 900],
         };
         let reports = vec![sign_as(&cluster, sender, sender, reports); 8];
-        ProposeBatches(vec![Command::Batch(SubmissionBatch::from_reports(
-            1, reports,
-        ))])
+        ProposeBatches {
+            task: round.id.task,
+            commands: vec![Command::Batch(SubmissionBatch::from_reports(1, reports))],
+        }
     });
     let budget = BASE_BUDGET_BYTES + BUDGET_BYTES_PER_BANK * 10;
-    let batch_count = budget / encoding::count_bytes(&requests[0].0);
+    let batch_count = budget / encoding::count_bytes(&requests[0].commands);
     let client = cluster.open_node_client(sender);
     let mut is_refused = false;
     // Each new leader has a budget of its own.

@@ -244,7 +244,7 @@ async fn retained_proof_that_every_coordinator_has_misread_is_served_again() {
         .map(|(_, path)| corrupt_occurrences(path, &corrupt_proof));
     assert!(counts.sum::<usize>() >= 2);
     let request = ReadProof {
-        round: round.number,
+        round: round.id,
         submission: honest[0].submission.header.statement.compute_id(),
     };
     for node in coordinators {

@@ -69,8 +69,7 @@ fn create_false_leader(senders: &Calls<Principal>, coordinators: Vec<Endpoint>) 
             raft_id: None,
             changes: Vec::new(),
             revoked: Vec::new(),
-            certified_count: 0,
-            proof_rounds: Vec::new(),
+            retentions: Default::default(),
         }))
     };
     Router::new()

@@ -153,7 +153,7 @@ async fn only_the_leader_requests_a_fold_and_only_of_the_banks_of_the_round() {
             let coordinators = cluster.list_leader_first().await;
             let target = cluster.get_endpoint(coordinators[2]);
             let job = FoldJob {
-                round: round.number,
+                round: round.id,
                 nonce: 0,
                 shares: vec![(target.clone(), Vec::new())],
                 weights: Default::default(),

@@ -227,7 +227,7 @@ async fn each_request_for_a_fold_cancels_the_running_one() {
     let request_fold = async |nonce, participant_count| {
         let request = StoreFold {
             job: Arc::new(FoldJob {
-                round: round.number,
+                round: round.id,
                 nonce,
                 shares: vec![(holder.clone(), Vec::new())],
                 weights: Default::default(),
@@ -276,7 +276,7 @@ async fn holder_reports_its_hung_read_before_the_timeout_of_the_call() {
     cluster.arm_failpoint(holder, "sum_read", "hang");
     round.store_body_at(&honest[0], holder).await;
     let request = SumRange {
-        round: round.number,
+        round: round.id,
         submissions: vec![honest[0].submission.header.statement.compute_id()],
         weights: Default::default(),
         blocks: 0..1,

@@ -106,7 +106,7 @@ async fn logged_fold_survives_recounts_while_the_applied_state_lags() {
         let id = honest[0].submission.header.statement.compute_id();
         let request = StoreFold {
             job: Arc::new(FoldJob {
-                round: round.number,
+                round: round.id,
                 nonce: weight.into(),
                 shares: vec![(source.clone(), vec![id])],
                 weights: [(id.bank, weight)].into(),

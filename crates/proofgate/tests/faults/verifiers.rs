@@ -214,7 +214,7 @@ pub async fn create_report(
         verdicts: Signed::sign(verdicts, verifier, identity.get_signing_key()).into(),
         released: Vec::new(),
     };
-    ReportVerdicts(1, result)
+    ReportVerdicts(announcement.statement.get_round_id(), result)
 }
 
 /// Every verifier, fallback verifiers included, fails on any batch that holds the proof of bank 3.
@@ -263,7 +263,7 @@ async fn one_verifier_cannot_inflate_the_log_the_views_or_the_leader() {
     let first_index = get_index().await;
     for _ in 0..100 {
         let request = FetchProofs {
-            round: 1,
+            round: round.id,
             submissions: vec![unknown],
         };
         wait_for("a fetch", async || {

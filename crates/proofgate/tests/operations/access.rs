@@ -238,7 +238,7 @@ async fn extreme_values_in_a_bank_request_crash_no_node() {
                 connection.send_request(&GetOutcomes { round }).await,
                 connection
                     .send_request(&ReadProof {
-                        round,
+                        round: header.get_round_id(),
                         submission: header.compute_id(),
                     })
                     .await,

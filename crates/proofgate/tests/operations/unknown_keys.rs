@@ -271,7 +271,7 @@ async fn unpinned_keys_read_no_state_and_hold_no_seal() {
         let leader = get_endpoint(&cluster, cluster.wait_for_leader().await.unwrap());
         let response = node.call(&leader, Heartbeat::default(), TIMEOUT).await;
         response
-            .inspect(|it| assert!(it.view.public_blobs.is_empty() && it.exclusions.is_none()))
+            .inspect(|it| assert!(it.view.tasks.is_empty() && it.exclusions.is_none()))
             .is_ok()
     })
     .await;

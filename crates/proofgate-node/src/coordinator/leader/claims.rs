@@ -76,11 +76,12 @@ impl Leader {
         let coordinator = &self.coordinator;
         let submissions = [&decisions.submissions[..], &decisions.unverifiable].concat();
         let banks = || submissions.iter().map(|id| id.bank);
-        trace_stage("checked", number, banks());
+        let round = coordinator.applied.get_round_id(number);
+        trace_stage("checked", round, banks());
         failpoint::trigger("claims_checked");
         self.commit_persistently(number, RoundCommand::Decide(decisions))
             .await;
-        trace_stage("decided", number, banks());
+        trace_stage("decided", round, banks());
         failpoint::trigger("decisions_logged");
         coordinator.applied.inspect_round(number, |round| {
             self.requeue_unverified(round, &submissions);

@@ -47,9 +47,11 @@ pub(super) async fn handle_heartbeat(
         leader.coordinator.leader_connection.end_quiet_interval();
     }
     if failpoint::trigger("false_view") {
-        view.certified_count = u64::MAX;
-        if let Some(announcement) = &mut view.announcement {
-            Arc::make_mut(announcement).statement.bank_count += 1;
+        for task in view.tasks.values_mut() {
+            task.certified_count = u64::MAX;
+            if let Some(announcement) = &mut task.announcement {
+                Arc::make_mut(announcement).statement.bank_count += 1;
+            }
         }
     }
     let has_quorum = leader.coordinator.replica.has_quorum();
@@ -94,7 +96,6 @@ fn answer_unregistered(leader: &Leader, peer: Peer, heartbeat: Heartbeat) -> Hea
         view: View {
             coordinators: view.coordinators,
             leader: view.leader,
-            remaining_ms: u64::MAX,
             ..View::default()
         },
         exclusions: None,

@@ -136,7 +136,7 @@ impl Leader {
             corrections: plan.weights.corrections,
             class_sums: plan.weights.class_sums,
             job: Arc::new(FoldJob {
-                round,
+                round: self.coordinator.applied.get_round_id(round),
                 nonce: rand::random(),
                 shares: shares.collect::<Result<_, _>>()?,
                 weights: plan.weights.weights,

@@ -112,7 +112,7 @@ impl Leader {
             holders.map(|holder| holder.endpoint.principal).collect()
         };
         if !is_drained && queue.is_next_lease_solo(request, &state.registry, list_holders) {
-            let (round, submissions) = (*number, Vec::new());
+            let (round, submissions) = (round.get_id(), Vec::new());
             return Some(Lease { round, submissions });
         }
         let assignments = queue.lease(request, &state.registry, list_holders);
@@ -124,7 +124,7 @@ impl Leader {
             })
         });
         let lease = Lease {
-            round: *number,
+            round: round.get_id(),
             submissions: submissions.collect(),
         };
         settled
@@ -178,9 +178,10 @@ pub(super) async fn handle_verdicts(
 ) -> Result<(), Status> {
     let (leader, node) = (leadership.get_leader()?, peer.principal);
     let coordinator = &leader.coordinator;
+    coordinator.applied.check_task(round.task)?;
     let registry = coordinator.applied.read().registry.clone();
     let describe = |round: &Round| round.to_decision_context(&registry);
-    let Some(context) = coordinator.applied.inspect_round(round, describe) else {
+    let Some(context) = coordinator.applied.inspect_round(round.number, describe) else {
         return Ok(());
     };
     let announcement = report.verdicts.statement.announcement;
@@ -193,7 +194,7 @@ pub(super) async fn handle_verdicts(
         &mut *verification.queue.lock(),
         verification.started_at.elapsed(),
     );
-    if *number != round || report.verdicts.signer != node {
+    if *number != round.number || report.verdicts.signer != node {
         return Ok(());
     }
     (report.released.into_iter()).for_each(|id| queue.release(node, id, now));

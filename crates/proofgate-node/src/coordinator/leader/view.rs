@@ -1,11 +1,12 @@
 //! Builds the view that the leader sends with each heartbeat's answer.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use proofgate_core::{
     CoordinatorId, Role,
-    closing::ClusterHealth,
+    closing::{ClusterHealth, RoundWait},
     responsiveness::CoordinatorDelays,
+    state::ClusterState,
     timeouts::{QUIET_MARGIN, Timeouts},
 };
 use proofgate_proto::{get_endpoint, status::Alarm};
@@ -17,8 +18,21 @@ use super::{
 };
 use crate::{
     monitor::ALARM_DURATION,
-    view::{IngestView, View, is_up},
+    view::{IngestView, TaskView, View, is_up},
 };
+
+fn describe_task(state: &ClusterState, waits: Vec<RoundWait>) -> TaskView {
+    let round = state.round.as_ref();
+    let settings = round.map_or(&state.settings, |round| &round.settings);
+    TaskView {
+        announcement: round.map(|round| round.announcement.clone()),
+        remaining_ms: round.map_or(u64::MAX, |round| round.clock.get_remaining_ms()),
+        verdict_site_count: settings.get_verdict_site_count() as u32,
+        certified_count: state.certificates.len() as u64,
+        public_blobs: state.list_public_blobs().collect(),
+        waits,
+    }
+}
 
 impl Leader {
     pub(super) fn build_view(&self) -> View {
@@ -36,17 +50,12 @@ impl Leader {
             coordinators: committee.members.iter().map(get_endpoint).collect(),
             voters,
             registry: state.registry.clone(),
-            announcement: state.round.as_ref().map(|round| round.announcement.clone()),
-            remaining_ms: (state.round.as_ref())
-                .map_or(u64::MAX, |round| round.clock.get_remaining_ms()),
-            certified_count: state.certificates.len() as u64,
-            public_blobs: state.list_public_blobs().collect(),
+            tasks: BTreeMap::from([(state.get_task(), describe_task(&state, waits))]),
             leader: Some(self.coordinator.node.principal),
             round_trip_ms: Timeouts::compute_commit_round_trip_ms(
                 self.coordinator.replica.get_commit_duration(),
             ),
             leader_uptime_ms: get_elapsed_ms(pool.started_at),
-            waits,
             exclusions_version: state.get_exclusions_version(),
             ..View::default()
         };
@@ -122,17 +131,13 @@ impl Leader {
             is_up(*silent_ms) && !exclusions.drained_nodes.contains(node)
         });
         let site_count = state.registry.count_sites(verifiers.map(|(node, _)| *node));
-        let quorum = state
-            .round
-            .as_ref()
-            .map_or(&state.settings, |round| &round.settings)
-            .get_verdict_site_count();
-        view.verdict_site_count = quorum as u32;
+        let lacks_site = |task: &TaskView| site_count <= task.verdict_site_count as usize;
         let mut live = view.ingest.iter().filter(|it| is_up(it.silent_ms));
-        view.is_quiet = Duration::from_millis(view.remaining_ms) > QUIET_MARGIN
+        view.is_quiet = (view.tasks.values())
+            .all(|task| Duration::from_millis(task.remaining_ms) > QUIET_MARGIN)
             && live.all(|ingest| ingest.upload_count == 0);
-        view.needs_stand_ins =
-            (site_count <= quorum || needs_further_verifiers) && view.leader_uptime_ms > 500;
+        view.needs_stand_ins = (view.tasks.values().any(lacks_site) || needs_further_verifiers)
+            && view.leader_uptime_ms > 500;
         view
     }
 

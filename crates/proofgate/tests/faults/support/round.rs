@@ -37,6 +37,7 @@ pub struct Proven {
 pub struct Round<'a> {
     cluster: &'a Cluster,
     pub number: u64,
+    pub id: proofgate_core::RoundId,
     announcement: Announcement,
     context: RoundContext,
     /// The weights that the banks are expected to get, except for those of 1.
@@ -84,6 +85,7 @@ impl Cluster {
         Round {
             cluster: self,
             number,
+            id: announcement.get_round_id(),
             announcement,
             context,
             expected_weights: BTreeMap::new(),

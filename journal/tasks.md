@@ -1,0 +1,52 @@
+# Several tasks in one cluster
+
+A task is a sequence of rounds with its own model, settings, schedule and subset of the banks. The data path names its rounds by task. The replicated state still holds only the default task, so no
+second one can be created yet.
+
+## The problem
+
+Every part of the service assumed one round in progress. `round: u64` stood in 241 declarations of 105 files, and seven places kept "the value of the latest round", each in its own way: the proof queue,
+the batches, the verifier's pool, the memory budget, two timeouts and an alarm. With two tasks, each of them would have dropped the work of the task with the lower round number. The data path is about to be rewritten
+for flow control, and would have been rewritten again for tasks.
+
+## Options
+
+None was measured: they differ in structure, and not in the work per update.
+
+| Option | For | Against |
+|---|---|---|
+| A `RoundId` everywhere | One mechanism | About 240 declarations and most tests change, although the state machine, the signer and the audit only ever look at one task. Rounds are indexes there: `certificates[n - 1]` |
+| A scope everywhere: a request header names the task, and each task has its own components | Almost no declaration changes, and one task cannot block another's loop | Each task has its own upload queue, proof queue, polls and heartbeats. Admission in order of arrival, one failure detector and the isolation of a crashing proof all need one view of the node |
+| **A `RoundId` on the data path, and a scope on the coordinators** | Shared resources see all tasks; the safety core stays as it is | Two mechanisms, with a check of the task where they meet |
+
+The second was the first choice. It was given up on reading the verifier: a lease that is verified alone must pause the proofs of every task, or one task's crashing proof gets another task's honest bank
+refused as `unverifiable`.
+
+## What is built
+
+- `TaskId` is the `cluster_id` in a round's statements, so no signed encoding changes, and no signature or proof of one task is valid in another. The default task has the id of its cluster.
+- Every call between nodes that concerns bodies, proofs, claims or folds names a `RoundId`. So does `ReadProof`.
+- The leader's view lists a `TaskView` per task, and each coordinator reports a retention per task. A node verifies one round in progress per task.
+- `LatestRounds<T>` replaces the seven copies of "the latest round".
+- A holder hands out the proofs of the round whose first request expires soonest, and proposes separate batches per round. A verifier checks one batch per round.
+- Each task has a directory of bodies. All share the node's memory budget and disk queue.
+- A coordinator refuses a request for a task other than that of its state (`AppliedState::check_task`).
+
+The body stores, the retention and `LatestRounds` are tested with two tasks. The proof queue, the batches and the verifier's pool have only run with one.
+
+## The design of the rest
+
+**A task is another instance of `ClusterState`**, in the same log. That reuses the state machine, the signer, the check of snapshots, the audit and the client as they are.
+
+1. **Log and snapshot.** An entry names its task (`CommandBatch`). The snapshot stores the order chain, the registry and the records once, and the rest per task. One lock covers all tasks, and `AppliedState` becomes a handle with a mapped guard.
+2. **Orders.** One chain. An order for a task wraps its operation, and its digest covers only a salted hash of that. An audit bundle then omits other tasks' operations and still verifies. Two chains would need a rule for
+   their relative order in approvals, the order record and evictions. The default task validates an order for the whole cluster, and the other tasks follow it: exclusions, keys, holders and the next committee. A task's banks are enrolled ones.
+3. **Committees.** Each task has its own `CommitteeChain`, whose `cluster_id` is the task's id. That binds subset keys to the task, and gives it its own `first_round`, so each task hands over between its own rounds with the existing attestations.
+   The leaver stays a voter, and no further change is ordered, until every task has moved. The id is the hash of the cluster id, the name and the committee version at the creation, and names are never reused. If the chain
+   simply started with the cluster's changes, a liar could present one of those in place of the task's own, with another `first_round`.
+4. **Signers.** One `Signer` and one record file per task, and one order record. An eviction freezes every task before any reports, settles each, and restarts on all their states.
+5. **Coordinators.** The loops of a task (ticker, folds, finalizer, mask sums, keys, blobs, history) start once per task. A request header routes a bank's call to that task's handlers and access check. The node pool stays shared.
+6. **Ingest nodes and verifiers** need each task's committee chain (`LeaderConnection::committees`), its banks' keys, and one `Relay` per task. Leases must come from one poll over all tasks.
+7. **Clients.** A session has one task and its own state directory. The guard against sending an update twice already searches sibling directories.
+
+A known limit of step 2: the default task's orders are not wrapped, so every member sees its settings and sizes.
