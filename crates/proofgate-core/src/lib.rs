@@ -4,6 +4,7 @@
 extern crate self as proofgate_core;
 
 mod charter;
+pub mod clone_detector;
 pub mod closing;
 mod committee;
 mod consortium;

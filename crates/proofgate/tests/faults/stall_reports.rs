@@ -62,6 +62,29 @@ async fn new_leader_lists_a_node_as_unknown_before_it_lists_it_as_down() {
 }
 
 #[tokio::test]
+async fn two_processes_with_one_identity_raise_an_alarm() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let verifier = cluster.nodes.list_nodes(Role::Verifier)[0];
+    let config = cluster
+        .nodes
+        .get_directory()
+        .get_node(verifier)
+        .get_config_path();
+    let mut text = std::fs::read_to_string(&config).unwrap();
+    text = text.replace("monitor_address", "# monitor_address");
+    let config = config.with_file_name("clone.toml");
+    std::fs::write(&config, text).unwrap();
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_proofgate"));
+    command.arg("verifier").arg("--config").arg(config);
+    let _clone = (command
+        .stderr(std::process::Stdio::null())
+        .kill_on_drop(true))
+    .spawn()
+    .unwrap();
+    cluster.wait_for_alarm("duplicate_identity", None).await;
+}
+
+#[tokio::test]
 async fn two_of_four_seats_are_a_stall_although_raft_has_a_leader() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
     let members = cluster.list_coordinators();
@@ -113,12 +136,20 @@ async fn alarm_of_a_stopped_node_grows_older_and_a_newcomer_raises_none() {
     let has_alarm = |status: &ClusterStatus| find_age(status, target).is_some();
     (cluster.wait_for_status(members[0], "the alarm", has_alarm)).await;
     cluster.kill_nodes(&[target]);
-    let age_s = find_age(&cluster.nodes.get_status(members[0]).await.unwrap(), target);
-    // A new leader has no heartbeat of `target`, and so no alarm. A frozen alarm neither ages nor ends.
-    let is_older = |status: &ClusterStatus| {
-        find_age(status, target).is_none_or(|it| it > age_s.unwrap_or(0) + 2)
+    let wait_until_older = async |observer| {
+        let status = cluster.nodes.get_status(observer).await.unwrap();
+        let age_s = find_age(&status, target).expect("the alarm lasts");
+        let is_older = |status: &ClusterStatus| {
+            let is_led = status.leader.is_some();
+            find_age(status, target).expect("the alarm lasts") > age_s + 2 && is_led
+        };
+        (cluster.wait_for_status(observer, "a later age", is_older)).await;
     };
-    (cluster.wait_for_status(members[0], "a later age", is_older)).await;
+    wait_until_older(members[0]).await;
+    let leader = cluster.wait_for_leader().await;
+    let observer = members[2 + usize::from(members[2] == leader)];
+    cluster.kill_nodes(&[leader]);
+    wait_until_older(observer).await;
 }
 
 #[tokio::test]
@@ -137,8 +168,8 @@ async fn alarm_of_another_node_grows_older_without_a_leader() {
     cluster.kill_nodes(&members[..3]);
     (cluster.wait_for_status(survivor, "a stall", |it| it.leader.is_none())).await;
     let age_s = find_age(&cluster.nodes.get_status(survivor).await.unwrap());
-    // The last view lacks the alarm if it is that of a new leader.
-    let is_older = |it: &ClusterStatus| age_s.is_none_or(|age_s| find_age(it) > Some(age_s + 2));
+    let age_s = age_s.expect("the alarm lasts");
+    let is_older = |it: &ClusterStatus| find_age(it) > Some(age_s + 2);
     (cluster.wait_for_status(survivor, "a later age", is_older)).await;
 }
 

@@ -29,6 +29,13 @@ pub(super) async fn handle_heartbeat(
     if !is_registered {
         return Ok(answer_unregistered(&leader, peer, heartbeat));
     }
+    if (leadership.clones.lock()).record_heartbeat(peer.principal, heartbeat.incarnation) {
+        let message = format!(
+            "several processes run as {}; stop all but one",
+            peer.principal
+        );
+        (leader.coordinator.node.monitor).raise_alarm("duplicate_identity", message);
+    }
     // A kind becomes a label of the metrics, which are not escaped.
     for alarm in &mut heartbeat.alarms {
         alarm

@@ -10,6 +10,7 @@ use proofgate_core::{
     closing::NodeHealth,
     timeouts::{HEARTBEAT_INTERVAL, QUIET_HEARTBEAT_INTERVAL, Timeouts},
 };
+use proofgate_proto::status::Alarm;
 use tokio::time::Instant;
 
 use crate::{
@@ -44,9 +45,11 @@ pub(super) enum Kind {
 impl Pool {
     /// Starts from the previous leader's view. The nodes that were up count as suspect, but as up,
     /// while they find this leader; those that were down stay down. The previous leader has been
-    /// silent since it sent that view.
+    /// silent since it sent that view. Every node keeps its alarms.
     pub fn from_view(received: &ReceivedView) -> Self {
         let (view, started_at) = (&received.view, Instant::now());
+        let view_age =
+            (received.received_at).map_or(Duration::ZERO, |instant| started_at - instant);
         let ingest = view.ingest.iter().map(|ingest| {
             let load = IngestLoad {
                 address: Some(ingest.endpoint.address.clone()),
@@ -66,18 +69,26 @@ impl Pool {
         });
         let verifiers = (view.verifiers.iter())
             .map(|&(node, silent_ms)| ((node, Kind::Verifier), silent_ms, Heartbeat::default()));
-        let nodes = ingest.chain(verifiers).map(|(key, silent_ms, heartbeat)| {
-            let silence = if Some(key.0) == view.leader {
-                received
-                    .received_at
-                    .map_or(Duration::ZERO, |instant| started_at - instant)
-            } else if is_up(silent_ms) {
-                Timeouts::from_round_trip_ms(0).node_suspect
-            } else {
-                Duration::from_millis(silent_ms)
-            };
-            (key, (started_at - silence, heartbeat))
-        });
+        let nodes = ingest
+            .chain(verifiers)
+            .map(|(key, silent_ms, mut heartbeat)| {
+                let silence = if Some(key.0) == view.leader {
+                    view_age
+                } else if is_up(silent_ms) {
+                    Timeouts::from_round_trip_ms(0).node_suspect
+                } else {
+                    Duration::from_millis(silent_ms)
+                };
+                // A view adds the silence to the ages in a heartbeat.
+                let rebase = |alarm: &Alarm| Alarm {
+                    age_s: (alarm.age_s.saturating_add(view_age.as_secs() as u32))
+                        .saturating_sub(silence.as_secs() as u32),
+                    ..alarm.clone()
+                };
+                let alarms = view.alarms.iter().filter(|alarm| alarm.node == key.0);
+                heartbeat.alarms = alarms.take(MAX_ALARMS_PER_NODE).map(rebase).collect();
+                (key, (started_at - silence, heartbeat))
+            });
         Self {
             started_at,
             nodes: nodes.collect(),

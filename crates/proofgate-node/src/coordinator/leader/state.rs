@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
     CoordinatorId, SubmissionId,
+    clone_detector::CloneDetector,
     closing::RoundWait,
     state::{Attempt, AttemptStatus, Command, Round, RoundCommand},
     timeouts::RETRY_DELAY,
@@ -43,6 +44,7 @@ pub struct Leadership {
     pub(super) coordinator: Arc<LocalCoordinator>,
     /// Set while this coordinator leads.
     pub(super) leader: RwLock<Option<Arc<Leader>>>,
+    pub(super) clones: Mutex<CloneDetector>,
 }
 
 impl Leadership {
@@ -50,6 +52,7 @@ impl Leadership {
         Arc::new(Self {
             coordinator: Arc::new(coordinator),
             leader: RwLock::default(),
+            clones: Mutex::default(),
         })
     }
 
