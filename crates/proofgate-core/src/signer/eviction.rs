@@ -3,8 +3,8 @@
 //! The evicted coordinator holds every signature that it has ever been sent. Each remaining signer
 //! therefore freezes and reports what it has signed. If those signatures and the evicted one make a
 //! majority on a certificate or a successor, everyone signs it too. Otherwise nothing can be
-//! completed, and everyone signs the operator's abort. This is the only time that a signer signs a
-//! second certificate for a round. It is safe if no remaining member lies.
+//! completed, and everyone signs the operator's abort. That may be a signer's
+//! second certificate for the round, which is safe if no remaining member lies.
 //!
 //! A majority of the committee must report. A member that does not is counted as a signer of every
 //! statement. If two conflicting statements could then be complete, the eviction needs its report. A

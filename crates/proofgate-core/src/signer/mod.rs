@@ -183,7 +183,8 @@ impl Signer {
             Subject::Committee(_) => self.approve_successor(state)?,
             Subject::Announcement(_) => self.approve_announcement(state)?,
             Subject::Batch(_, index) => self.approve_batch(state, index)?,
-            Subject::AbortVote(..) => return self.approve_vote(state),
+            Subject::AbortVote(..) => return Err(Denial::NotReady),
+            Subject::AbortStep(.., step) => return self.approve_abort_step(state, step),
             Subject::Abort(_) => self.approve_abort(state)?,
         };
         Ok((subject, digest))

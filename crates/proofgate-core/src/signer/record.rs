@@ -51,6 +51,18 @@ pub(super) struct SignedState {
     pub is_settled: bool,
     /// The latest eviction.
     pub freeze: Option<Freeze>,
+    /// It is stored after the other fields, where a record of release 0.4 has zeros.
+    #[serde(skip)]
+    pub abort_decision: AbortDecision,
+}
+
+/// What the signer has signed about the results of the round's abort requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct AbortDecision {
+    /// It has dismissed the requests with a lower index.
+    pub dismissed_count: u32,
+    /// It has upheld a later one.
+    pub is_upheld: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,10 +108,8 @@ impl Record {
     /// the new ones. The statements that follow are authenticated by their digests in the promises,
     /// or by their own signatures.
     pub fn encode(&self) -> Vec<u8> {
-        let mut payload = encoding::encode(&encoding::encode_versioned(
-            FORMAT_VERSION,
-            &self.signed_state,
-        ));
+        let versioned = encoding::encode_versioned(FORMAT_VERSION, &self.signed_state);
+        let mut payload = encoding::encode(&(versioned, self.signed_state.abort_decision));
         assert!(payload.len() <= PROMISE_BYTES);
         payload.resize(PROMISE_BYTES, 0);
         payload.extend(self.first_unsealed_round.to_le_bytes());
@@ -120,8 +130,12 @@ impl Record {
         if checksum != Digest::compute(payload).0 {
             return Err(RecordError::Checksum);
         }
-        let versioned = postcard::from_bytes(payload).map_err(DecodeError::from)?;
-        let signed_state: SignedState = encoding::decode_versioned(FORMAT_VERSION, versioned)?;
+        let (versioned, abort_decision) =
+            postcard::from_bytes(payload).map_err(DecodeError::from)?;
+        let signed_state = SignedState {
+            abort_decision,
+            ..encoding::decode_versioned(FORMAT_VERSION, versioned)?
+        };
         let ((certificate, successor), rest): ((Option<Certificate>, Option<Committee>), _) =
             postcard::take_from_bytes(statements).unwrap_or_default();
         let ((predecessor, committee_change), rest) =

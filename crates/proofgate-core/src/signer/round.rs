@@ -9,7 +9,9 @@ use super::{
 use crate::{
     AbortReason, Announcement, Certificate, Digest, Endorsed, ModelState, Replacement, RoundResult,
     Signed, Statement,
-    state::{ClusterState, ModelChange, Operation, Phase, Round, RoundOrders, Subject, Vote},
+    state::{
+        AbortStep, ClusterState, ModelChange, Operation, Phase, Round, RoundOrders, Subject, Vote,
+    },
 };
 
 impl Signer {
@@ -243,27 +245,48 @@ impl Signer {
         Ok(digest)
     }
 
-    /// Consents to the requested abort, unless the signer has signed something that excludes it.
-    pub(super) fn approve_vote(
+    /// Returns what to sign for `step`. That is an objection in place of a consent if the signer has signed
+    /// something that excludes the abort.
+    pub(super) fn approve_abort_step(
         &mut self,
         state: &ClusterState,
+        step: AbortStep,
     ) -> Result<(Subject, Digest), Denial> {
         let (round, _) = self.enter_round(state)?;
-        let request = round.abort_request.as_ref().ok_or(Denial::NotReady)?;
-        let is_ordered = self.may_abort_sealed(state, round, &request.reason);
-        let signed_state = &mut self.record.signed_state;
-        let has_published = signed_state
-            .certificate
-            .is_some_and(|signed| !signed.is_abort);
-        let vote = Vote {
-            request_index: round.dismissed_abort_count,
-            is_consent: !has_published && (is_ordered || !signed_state.is_sealed),
-        };
-        if vote.is_consent {
-            signed_state.consent = signed_state.consent.max(Some(vote.request_index));
+        let digest = round.find_abort_digest(step).ok_or(Denial::NotReady)?;
+        let (number, count) = (round.get_number(), round.dismissed_abort_count);
+        // A consent would cover the reason of a certificate, if there were one.
+        let request = (round.abort_request.as_ref()).filter(|_| round.certificate.is_none());
+        let is_ordered = request.map(|it| self.may_abort_sealed(state, round, &it.reason));
+        let (rules, signed_state) = (self.rules, &mut self.record.signed_state);
+        match step {
+            AbortStep::Consent => {
+                let is_ordered = is_ordered.ok_or(Denial::NotReady)?;
+                let has_published = (signed_state.certificate).is_some_and(|it| !it.is_abort);
+                if has_published || (signed_state.is_sealed && !is_ordered) {
+                    let vote = Vote {
+                        request_index: count,
+                        is_consent: false,
+                    };
+                    return Ok((
+                        Subject::AbortVote(number, vote),
+                        round.compute_vote_digest(vote),
+                    ));
+                }
+                signed_state.consent = signed_state.consent.max(Some(count));
+            }
+            AbortStep::Dismiss => {
+                let decision = &mut signed_state.abort_decision;
+                rules.check(Rule::KeepsConsent, !decision.is_upheld)?;
+                decision.dismissed_count = decision.dismissed_count.max(count);
+            }
+            AbortStep::Uphold => {
+                let decision = &mut signed_state.abort_decision;
+                rules.check(Rule::KeepsConsent, decision.dismissed_count <= count)?;
+                decision.is_upheld = true;
+            }
         }
-        let subject = Subject::AbortVote(round.get_number(), vote);
-        Ok((subject, round.compute_vote_digest(vote)))
+        Ok((Subject::AbortStep(number, count, step), digest))
     }
 
     pub(super) fn approve_abort(&mut self, state: &ClusterState) -> Result<Digest, Denial> {
@@ -283,9 +306,15 @@ impl Signer {
             };
             let keeps_model = certificate.is_end_of(&announcement) && is_model_allowed;
             rules.check(Rule::AbortKeepsModel, keeps_model)?;
-            let is_allowed =
-                !self.record.signed_state.is_sealed || self.may_abort_sealed(state, round, reason);
+            let is_upheld = [AbortStep::Consent, AbortStep::Uphold]
+                .into_iter()
+                .all(|step| round.verify_abort_step(step, self.get_committee()));
+            let is_allowed = is_upheld
+                || !self.record.signed_state.is_sealed
+                || self.may_abort_sealed(state, round, reason);
             rules.check(Rule::OperatorAbortsAfterSeal, is_allowed)?;
+            // No majority can sign that model any more, so an eviction need not hear of it either.
+            (self.record.signed_state.certificate).take_if(|signed| is_upheld && !signed.is_abort);
         }
         self.promise_certificate(certificate)
     }
@@ -353,11 +382,12 @@ impl Signer {
         signed.is_some_and(|signed| signed.is_abort)
     }
 
-    /// A majority of consents aborts the round, after which each of those signers must be able to
-    /// sign the abort.
+    /// A consent binds until a majority has signed its dismissal. The log alone may be a lying leader's.
     fn check_consent(&self, round: &Round) -> Result<(), Rule> {
-        let consent = self.record.signed_state.consent;
-        let is_free = consent.is_none_or(|index| index < round.dismissed_abort_count);
+        let is_free = self.record.signed_state.consent.is_none_or(|index| {
+            index < round.dismissed_abort_count
+                && round.verify_abort_step(AbortStep::Dismiss, self.get_committee())
+        });
         self.rules.check(Rule::KeepsConsent, is_free)
     }
 }

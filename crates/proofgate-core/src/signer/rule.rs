@@ -50,7 +50,9 @@ pub enum Rule {
     AbortKeepsModel,
     #[error("only the operator can abort a sealed round")]
     OperatorAbortsAfterSeal,
-    #[error("the signer has consented to an abort that the log has not dismissed")]
+    #[error(
+        "the signer has consented to an abort that no majority has dismissed, or has signed the opposite decision on it"
+    )]
     KeepsConsent,
     #[error("the signer has signed another successor of this committee")]
     OneSuccessor,

@@ -2,14 +2,22 @@
 //!
 //! Once the accepted set is complete, signers seal it and sign its model without a log entry in
 //! between. The log cannot then know whether an abort comes too late, so it asks them: a majority of
-//! consents aborts the round, and one objection dismisses the request.
+//! consents aborts the round, and one objection dismisses the request. The signers then sign that decision
+//! as an [`AbortStep`], so that any majority can end the round, whichever way its members voted.
 
 use std::collections::BTreeSet;
 
-use super::{Phase, Round, changes::Changes, round::AbortRequest, subject::Vote};
+use ed25519_dalek::Signature;
+
+use super::{
+    Phase, Round,
+    changes::Changes,
+    round::AbortRequest,
+    subject::{AbortStep, Vote},
+};
 use crate::{
-    AbortReason, Announcement, Certificate, CoordinatorId, Digest, Endorsed, ModelState, Refusal,
-    RoundResult, Statement, encoding,
+    AbortReason, Announcement, Certificate, Committee, CoordinatorId, Digest, Endorsed, Member,
+    ModelState, Refusal, RoundResult, Statement, encoding, signed::verify_signature_once,
 };
 
 impl Announcement {
@@ -72,6 +80,57 @@ impl Round {
         Digest::compute(&encoding::encode(&statement))
     }
 
+    /// Returns the digest of `step`. That of a consent covers the reason, and so needs a request or an abort.
+    pub fn find_abort_digest(&self, step: AbortStep) -> Option<Digest> {
+        let result = self.certificate.as_ref().map(|it| &it.statement.result);
+        let reason = match (step, &self.abort_request, result) {
+            (AbortStep::Dismiss | AbortStep::Uphold, ..) => None,
+            (AbortStep::Consent, _, Some(RoundResult::Aborted(reason))) => Some(reason),
+            (AbortStep::Consent, request, _) => Some(&request.as_ref()?.reason),
+        };
+        let announcement = self.announcement.statement.compute_digest();
+        let statement = (announcement, self.dismissed_abort_count, step, reason);
+        Some(Digest::compute(&encoding::encode(&(
+            "proofgate/abort-step/v1",
+            statement,
+        ))))
+    }
+
+    /// Lists the signers of `step`, without verifying their signatures.
+    pub(super) fn list_abort_signers(&self, step: AbortStep) -> BTreeSet<CoordinatorId> {
+        let signers = self.abort_signatures.keys();
+        signers.filter(|it| it.0 == step).map(|it| it.1).collect()
+    }
+
+    /// Returns whether a majority of `committee` has signed `step`.
+    pub(crate) fn verify_abort_step(&self, step: AbortStep, committee: &Committee) -> bool {
+        let has_signed = |member: &&Member| {
+            let signature = self.abort_signatures.get(&(step, member.id));
+            (self.find_abort_digest(step).zip(signature)).is_some_and(|(digest, signature)| {
+                verify_signature_once::<Certificate>(digest, member.signing_key, signature).is_ok()
+            })
+        };
+        committee.members.iter().filter(has_signed).count() >= committee.get_majority()
+    }
+
+    /// Keeps a valid signature on `step`, and counts it if it is a consent.
+    pub(super) fn record_abort_step(
+        &mut self,
+        (step, signer): (AbortStep, CoordinatorId),
+        signature: Signature,
+        changes: &mut Changes,
+    ) {
+        self.abort_signatures.insert((step, signer), signature);
+        if step == AbortStep::Consent {
+            self.record_vote(signer, true, changes);
+        }
+    }
+
+    fn dismiss_request(&mut self) {
+        self.dismissed_abort_count = self.dismissed_abort_count.wrapping_add(1);
+        self.abort_signatures.clear();
+    }
+
     /// Aborts the round, or requests the signers' consent if they may have sealed it. Only the
     /// operator's request replaces another.
     pub(super) fn abort(&mut self, reason: AbortReason, changes: &mut Changes) {
@@ -83,20 +142,24 @@ impl Round {
             if is_by_operator(&request.reason) || !is_by_operator(&reason) {
                 return;
             }
-            self.dismissed_abort_count = self.dismissed_abort_count.wrapping_add(1);
+            self.dismiss_request();
         }
         let consents = BTreeSet::new();
         self.abort_request = Some(AbortRequest { reason, consents });
     }
 
     /// Counts a vote on the current request, whose signature is valid.
-    pub(super) fn record_vote(&mut self, voter: CoordinatorId, vote: Vote, changes: &mut Changes) {
+    pub(super) fn record_vote(
+        &mut self,
+        voter: CoordinatorId,
+        is_consent: bool,
+        changes: &mut Changes,
+    ) {
         let Some(mut request) = self.abort_request.take() else {
             return;
         };
-        if !vote.is_consent {
-            self.dismissed_abort_count = self.dismissed_abort_count.wrapping_add(1);
-            return;
+        if !is_consent {
+            return self.dismiss_request();
         }
         request.consents.insert(voter);
         if request.consents.len() >= self.committee.get_majority() {

@@ -6,7 +6,8 @@ use std::{collections::BTreeSet, sync::Arc};
 use ed25519_dalek::Signature;
 
 use super::{
-    Command, Ledger, Phase, Vote, changes::Changes, cluster_state::ClusterState, subject::Subject,
+    AbortStep, Command, Ledger, Phase, changes::Changes, cluster_state::ClusterState,
+    subject::Subject,
 };
 use crate::{
     Acceptance, AcceptanceBatch, CoordinatorId, Digest, Endorsed, Statement, Violation,
@@ -46,16 +47,18 @@ impl ClusterState {
                     list_signers(batch),
                 ));
             }
+            let to_subject = |step| Subject::AbortStep(number, round.dismissed_abort_count, step);
             if let Some(request) = &round.abort_request {
-                let consent = Vote {
-                    request_index: round.dismissed_abort_count,
-                    is_consent: true,
-                };
-                subjects.push((
-                    Subject::AbortVote(number, consent),
-                    request.consents.clone(),
-                ));
+                subjects.push((to_subject(AbortStep::Consent), request.consents.clone()));
             }
+            let decision = match round.phase {
+                Phase::Aborted => (!round.list_abort_signers(AbortStep::Consent).is_empty())
+                    .then_some(AbortStep::Uphold),
+                Phase::Published => None,
+                _ => (round.dismissed_abort_count > 0).then_some(AbortStep::Dismiss),
+            };
+            subjects
+                .extend(decision.map(|step| (to_subject(step), round.list_abort_signers(step))));
             if let (Phase::Aborted, Some(certificate)) = (round.phase, &round.certificate) {
                 subjects.push((Subject::Abort(number), list_signers(certificate)));
             }
@@ -97,6 +100,9 @@ impl ClusterState {
             Subject::AbortVote(number, vote) => find_round(number)
                 .filter(|round| round.dismissed_abort_count == vote.request_index)?
                 .compute_vote_digest(vote),
+            Subject::AbortStep(number, dismissed_count, step) => find_round(number)
+                .filter(|round| round.dismissed_abort_count == dismissed_count)?
+                .find_abort_digest(step)?,
             Subject::Abort(number) => {
                 let round = find_round(number).filter(|round| round.phase == Phase::Aborted)?;
                 round.certificate.as_ref()?.statement.compute_digest()
@@ -175,7 +181,10 @@ impl ClusterState {
                     .endorse_batch(index, |batch| endorsement.add_to(batch), changes);
             }
             (Subject::AbortVote(_, vote), Some(round), _) => {
-                round.record_vote(coordinator, vote, changes);
+                round.record_vote(coordinator, vote.is_consent, changes);
+            }
+            (Subject::AbortStep(.., step), Some(round), _) => {
+                round.record_abort_step((step, coordinator), signature, changes);
             }
             (Subject::Abort(_), Some(round), _) => {
                 if let Some(certificate) = &mut round.certificate {

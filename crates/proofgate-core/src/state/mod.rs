@@ -93,7 +93,7 @@ pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{AbortRequest, Phase, Round};
 pub use round_orders::{OrdersError, RoundOrders};
 pub use state_error::StateError;
-pub use subject::{Subject, Vote};
+pub use subject::{AbortStep, Subject, Vote};
 pub use transcript::{ReceiptBatch, Transcript};
 pub use upgrade::Upgrade;
 

@@ -1,11 +1,17 @@
 //! One round: its phases and the transitions between them.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
+use ed25519_dalek::Signature;
 use proofgate_proof::{Parameters, RoundContext};
 use serde::{Deserialize, Serialize};
 
-use super::{ExtensionCause, Fold, Ledger, RoundClock, RoundCommand, changes::Changes};
+use super::{
+    ExtensionCause, Fold, Ledger, RoundClock, RoundCommand, changes::Changes, subject::AbortStep,
+};
 use crate::{
     AbortReason, Announcement, BlobRef, Body, Certificate, Committee, CoordinatorId, Endorsed,
     RoundId, RoundSettings, Signed, signer::SubsetKey,
@@ -57,6 +63,8 @@ pub struct Round {
     pub abort_request: Option<AbortRequest>,
     /// The number of abort requests that met an objection or were replaced.
     pub dismissed_abort_count: u32,
+    /// The signatures on the steps of an abort at that number.
+    pub abort_signatures: BTreeMap<(AbortStep, CoordinatorId), Signature>,
     /// The certificate, from the moment that the round is published or aborted.
     pub certificate: Option<Endorsed<Certificate>>,
 }
@@ -82,6 +90,7 @@ impl Round {
             masked_sum: None,
             abort_request: None,
             dismissed_abort_count: 0,
+            abort_signatures: Default::default(),
             certificate: None,
         }
     }

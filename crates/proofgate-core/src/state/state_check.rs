@@ -491,10 +491,14 @@ impl ClusterState {
                 is_ordered && certificate.statement.is_end_of(announcement),
             )?;
         }
+        let mut signers = round.abort_signatures.keys();
+        let are_members = signers.all(|&(_, id)| round.committee.find_member(id).is_some());
         let mut requests = round.abort_request.iter();
         require_support(
             "abort",
-            requests.all(|request| is_abort_supported(&request.reason, number, ordered_state)),
+            are_members
+                && requests
+                    .all(|request| is_abort_supported(&request.reason, number, ordered_state)),
         )
     }
 }

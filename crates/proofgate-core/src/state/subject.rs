@@ -9,12 +9,27 @@ pub enum Subject {
     Announcement(u64),
     /// A round's batch of acceptances, by its index.
     Batch(u64, u32),
-    /// A vote on the request to abort a round.
+    /// An objection to the request to abort a round. Logs of release 0.4 also hold their consents in this form.
     AbortVote(u64, Vote),
     /// The certificate of an aborted round.
     Abort(u64),
     /// A committee, by its version.
     Committee(u32),
+    /// A step of the decision on a round's abort, after this number of dismissed requests.
+    AbortStep(u64, u32, AbortStep),
+}
+
+/// What signers sign so that those who voted with the minority can follow the decision on an abort. No signer
+/// both dismisses and upholds a request, so at most one of the two has a majority.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum AbortStep {
+    /// The signer consents to the current request, and signs no seal and no model until that is dismissed.
+    Consent,
+    /// The earlier requests are dismissed. A majority frees the signers that have consented to them.
+    Dismiss,
+    /// The current request will never be dismissed. With a majority of consents, a majority shows that whatever
+    /// they exclude cannot be completed, which frees the signers that have signed it.
+    Uphold,
 }
 
 /// A signer's answer to an [`AbortRequest`].

@@ -1,5 +1,6 @@
 //! Scenarios of the state machine, the signed formats and the lease queue.
 
+mod abort_steps;
 mod admission;
 mod approvals;
 mod batches;

@@ -49,7 +49,13 @@ fn create_full_record(bank_count: u32) -> Vec<u8> {
     cluster.endorse(1);
     cluster.endorse(2);
     let (output, _) = sync_output(signer.sign_logged(&cluster.state));
-    assert_matches!(&output.signatures[..], [(Subject::Abort(1), _)]);
+    assert_matches!(
+        &output.signatures[..],
+        [
+            (Subject::AbortStep(1, 0, AbortStep::Uphold), _),
+            (Subject::Abort(1), _)
+        ]
+    );
     sync_output(signer.freeze(&create_eviction(u32::MAX)).unwrap()).1
 }
 

@@ -441,7 +441,7 @@ fn get_failpoint_name(subject: Subject) -> &'static str {
     match subject {
         Subject::Announcement(_) => "sign_announcement",
         Subject::Batch(..) => "sign_receipts",
-        Subject::AbortVote(..) => "sign_abort_vote",
+        Subject::AbortVote(..) | Subject::AbortStep(..) => "sign_abort_vote",
         Subject::Abort(_) => "sign_abort",
         Subject::Committee(_) => "sign_committee",
     }

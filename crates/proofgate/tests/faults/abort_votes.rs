@@ -1,16 +1,12 @@
 //! Aborts whose certificate waits for a signer.
 
-use std::time::Duration;
-
 use proofgate_core::state::{Operation, Phase};
-use tokio::time::timeout;
 
 use crate::support::{Cluster, Setup, run_with_timeout};
 
-/// Three of four coordinators are up at the end, and only two of them may sign the abort.
+/// Three of four coordinators are up at the end, and one of them has signed the model.
 #[tokio::test]
-#[should_panic(expected = "known issue: the aborted round has no certificate")]
-async fn known_issue_abort_is_certified_with_a_signer_that_missed_the_vote() {
+async fn abort_is_certified_with_a_signer_that_missed_the_vote() {
     let cluster = Cluster::start(Setup::new(4, 3)).await;
     let round = cluster.open_round().await;
     round.submit_all().await;
@@ -38,7 +34,7 @@ async fn known_issue_abort_is_certified_with_a_signer_that_missed_the_vote() {
         cluster.start_nodes(&[objector]);
         cluster.wait_until_caught_up(objector).await;
         let certificate = (cluster.get_session(1)).await_certificate(round.number, None, None);
-        timeout(Duration::from_secs(5), certificate).await
+        certificate.await
     };
     let operate = async {
         _ = cluster.operator.operate(abort).await;
@@ -50,8 +46,8 @@ async fn known_issue_abort_is_certified_with_a_signer_that_missed_the_vote() {
             never = operate => never,
         }
     };
-    let result = run_with_timeout("the abort", race).await;
-    (result.expect("known issue: the aborted round has no certificate")).unwrap();
+    run_with_timeout("the abort", race).await.unwrap();
+    round.expect_abort().await;
 }
 
 #[tokio::test]

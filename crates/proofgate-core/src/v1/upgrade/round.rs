@@ -29,6 +29,7 @@ impl Upgrade for Round {
             // Each signer audits the sealed sum again.
             abort_request: None,
             dismissed_abort_count: 0,
+            abort_signatures: Default::default(),
             certificate: self.certificate.upgrade(),
         }
     }

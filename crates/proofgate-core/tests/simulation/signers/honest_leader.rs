@@ -65,24 +65,9 @@ impl HonestLeader {
         let live_count = self.world.rng.random_range(majority..=node_count);
         self.live = (0..node_count).sample(&mut self.world.rng, live_count);
         let final_round = self.cluster.state.certificates.len() as u64 + 2;
-        if self.run_until_certified(final_round) {
-            return;
-        }
-        // A signer that has signed the model, and was down during the vote, cannot sign the abort.
-        let round = self.cluster.get_round();
-        assert_eq!(
-            round.phase,
-            Phase::Aborted,
-            "liveness: round {}",
-            round.get_number()
-        );
-        self.world
-            .oracle
-            .count_event("abort awaits a consenting signer");
-        self.live = (0..node_count).collect();
         assert!(
             self.run_until_certified(final_round),
-            "liveness: every signer is up"
+            "liveness: a majority is up"
         );
     }
 

@@ -35,6 +35,8 @@ const REQUIRED_EVENTS: &[&str] = &[
     "release",
     "consent",
     "objection",
+    "dismiss",
+    "uphold",
     "committee changed",
     "data disk lost",
     "log replayed",

@@ -95,13 +95,8 @@ impl Oracle {
                     &get_round().ledger.get_batch(index).unwrap().0.statement,
                 );
             }
-            Subject::AbortVote(_, vote) => {
-                self.count_event(if vote.is_consent {
-                    "consent"
-                } else {
-                    "objection"
-                });
-            }
+            Subject::AbortVote(..) => self.count_event("objection"),
+            Subject::AbortStep(.., step) => self.count_event(format!("{step:?}").to_lowercase()),
             Subject::Abort(_) => {
                 self.record_certificate(
                     signer,

@@ -6,7 +6,7 @@ use ed25519_dalek::Signature;
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     CoordinatorId, Member,
-    state::{ClusterState, Command, Subject},
+    state::{AbortStep, ClusterState, Command, Subject},
     timeouts::RETRY_DELAY,
 };
 use proofgate_proto::get_endpoint;
@@ -122,7 +122,7 @@ fn is_completed_by(
                 .filter(has_signed)
                 .map(|(signer, _)| *signer),
         );
-        signers.len() >= majority && !matches!(subject, Subject::AbortVote(..))
+        signers.len() >= majority && !matches!(subject, Subject::AbortStep(.., AbortStep::Consent))
     })
 }
 

@@ -134,11 +134,9 @@ impl Run {
         let chains = founders
             .iter()
             .map(|replica| replica.state.operator_chain.get_orders());
-        // During a change of the committee, holding an order is not yet confirming it: `confirm_orders` decides that.
-        let has_changed = self.world.oracle.events.contains("committee changed");
-        let holder_count = self.world.committee.get_majority() - usize::from(!has_changed);
+        let majority = self.world.committee.get_majority();
         let is_confirmed = |prefix: &&[_]| {
-            chains.clone().filter(|it| it.starts_with(prefix)).count() >= holder_count
+            chains.clone().filter(|it| it.starts_with(prefix)).count() + 1 >= majority
         };
         let prefixes = chains
             .clone()
