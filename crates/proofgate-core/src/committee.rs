@@ -2,12 +2,13 @@
 
 use std::{collections::BTreeMap, ops::RangeInclusive};
 
+use ed25519_dalek::Signature;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     CoordinatorId, Digest, Endorsed, PublicKey, SignatureError, Statement,
-    consortium_error::ConsortiumError, signed::verify_signature_once,
+    consortium_error::ConsortiumError, encoding, signed::verify_signature_once,
 };
 
 /// The public description of one coordinator.
@@ -97,6 +98,37 @@ impl Committee {
     /// Returns the member with `id`.
     pub fn find_member(&self, id: CoordinatorId) -> Option<&Member> {
         self.members.iter().find(|member| member.id == id)
+    }
+
+    /// Returns what a member signs for the receipts or the certificate with `digest`. After a change, that covers
+    /// the size of a majority, so a verifier that knows only a smaller committee cannot count the signature.
+    pub fn bind_digest(&self, digest: Digest) -> Digest {
+        match self.version {
+            0 => digest,
+            _ => self.compute_bound_digest(digest),
+        }
+    }
+
+    /// Checks a signature of member `signer` on the statement with `digest`.
+    pub(crate) fn verify_signature<T: Statement>(
+        &self,
+        signer: CoordinatorId,
+        digest: Digest,
+        signature: &Signature,
+    ) -> Result<(), SignatureError> {
+        let member = (self.find_member(signer)).ok_or(SignatureError::UnknownSigner(signer))?;
+        let verify = |digest| verify_signature_once::<T>(digest, member.signing_key, signature);
+        // Release 0.4 bound no signature. A founding committee also counts those of a successor with its majority.
+        let bound = || verify(self.compute_bound_digest(digest));
+        match self.version {
+            0 => verify(digest).or_else(|_| bound()),
+            _ => bound().or_else(|_| verify(digest)),
+        }
+    }
+
+    fn compute_bound_digest(&self, digest: Digest) -> Digest {
+        let statement = ("proofgate/majority/v1", digest, self.get_majority() as u32);
+        Digest::compute(&encoding::encode(&statement))
     }
 
     /// Returns the number of subsets.
@@ -221,10 +253,7 @@ impl<T: Statement> Endorsed<T> {
     pub fn verify_signatures(&self, committee: &Committee) -> Result<(), SignatureError> {
         let digest = self.statement.compute_digest();
         self.signatures.iter().try_for_each(|(&signer, signature)| {
-            let member = committee
-                .find_member(signer)
-                .ok_or(SignatureError::UnknownSigner(signer))?;
-            verify_signature_once::<T>(digest, member.signing_key, signature)
+            committee.verify_signature::<T>(signer, digest, signature)
         })
     }
 }

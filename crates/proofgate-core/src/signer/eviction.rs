@@ -308,7 +308,8 @@ impl Signer {
         let committees = self.committees.clone().with_changes(committee_changes);
         (committees.verify_certificate(certificate)).map_err(|_| Rule::SignedPredecessor)?;
         let batch = certificate.statement.to_acceptance_batch();
-        Ok(self.sign(batch.ok_or(Denial::NotReady)?))
+        let committee = committees.get_for_round(certificate.statement.round);
+        Ok(self.sign_bound(committee, batch.ok_or(Denial::NotReady)?))
     }
 
     /// Signs the announcement that `certificate` names. A majority has ended the round with it, so this
@@ -385,7 +386,9 @@ impl Signer {
         }
         Ok(self.issue(match settlement {
             Settlement::Nothing => Settlement::Nothing,
-            Settlement::Certificate(certificate) => Settlement::Certificate(self.sign(certificate)),
+            Settlement::Certificate(certificate) => {
+                Settlement::Certificate(self.sign_bound(committees.get_latest(), certificate))
+            }
             Settlement::Successor(successor) => Settlement::Successor(self.sign(successor)),
         }))
     }

@@ -187,7 +187,12 @@ impl Signer {
             Subject::AbortStep(.., step) => return self.approve_abort_step(state, step),
             Subject::Abort(_) => self.approve_abort(state)?,
         };
-        Ok((subject, digest))
+        Ok(match subject {
+            Subject::Batch(..) | Subject::Abort(_) => {
+                (subject, self.get_committee().bind_digest(digest))
+            }
+            _ => (subject, digest),
+        })
     }
 
     fn approve_successor(&mut self, state: &ClusterState) -> Result<Digest, Denial> {
@@ -222,6 +227,16 @@ impl Signer {
 
     fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
         Signed::sign(statement, self.keys.id.into(), &self.keys.signing_key)
+    }
+
+    /// Signs receipts or a certificate as a member of `committee`.
+    fn sign_bound<T: Statement>(&self, committee: &Committee, statement: T) -> Signed<T> {
+        let digest = committee.bind_digest(statement.compute_digest());
+        Signed {
+            statement,
+            signer: self.keys.id.into(),
+            signature: self.keys.signing_key.sign(&digest.0),
+        }
     }
 
     fn issue<T>(&mut self, output: T) -> Unsynced<T> {

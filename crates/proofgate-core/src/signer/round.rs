@@ -106,7 +106,7 @@ impl Signer {
             self.check_consent(round)?;
         }
         self.promise_certificate(&certificate)?;
-        Ok(self.issue(self.sign(certificate)))
+        Ok(self.issue(self.sign_bound(self.get_committee(), certificate)))
     }
 
     /// Returns the round from which on the signer has signed no model.

@@ -24,10 +24,16 @@ impl<T: Statement + Clone> Tally<T> {
         let member = members
             .find(|member| Principal::from(member.id) == signed.signer)
             .ok_or(Violation::UnknownSigner(signed.signer))?;
-        signed.verify(member.signing_key)?;
+        let (signer, digest) = (signed.signer, signed.statement.compute_digest());
+        (committee.verify_signature::<T>(member.id, digest, &signed.signature)).map_err(|_| {
+            Violation::InvalidSignature {
+                signer,
+                domain: T::DOMAIN,
+            }
+        })?;
         let endorsed = self
             .0
-            .entry(signed.statement.compute_digest())
+            .entry(digest)
             .or_insert_with(|| Endorsed::new(signed.statement));
         endorsed.signatures.insert(member.id, signed.signature);
         Ok((endorsed.signatures.len() >= committee.get_majority()).then(|| endorsed.clone()))

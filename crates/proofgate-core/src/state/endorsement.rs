@@ -9,10 +9,7 @@ use super::{
     AbortStep, Command, Ledger, Phase, changes::Changes, cluster_state::ClusterState,
     subject::Subject,
 };
-use crate::{
-    Acceptance, AcceptanceBatch, CoordinatorId, Digest, Endorsed, Statement, Violation,
-    signed::verify_signature_once,
-};
+use crate::{Acceptance, AcceptanceBatch, CoordinatorId, Digest, Endorsed, Statement, Violation};
 
 impl Ledger {
     /// Returns the batch at `index`, with its acceptances.
@@ -120,8 +117,11 @@ impl ClusterState {
         coordinator: CoordinatorId,
         (subject, signature): &(Subject, Signature),
     ) -> Result<bool, Violation> {
-        let member = self.committees.get_latest().find_member(coordinator);
-        let Some((member, digest)) = member.zip(self.find_digest(*subject)) else {
+        let committee = self.committees.get_latest();
+        let Some(digest) = committee
+            .find_member(coordinator)
+            .and(self.find_digest(*subject))
+        else {
             return Ok(false);
         };
         let violation = Violation::InvalidSignature {
@@ -129,7 +129,7 @@ impl ClusterState {
             domain: "a statement in the log",
         };
         let verified =
-            verify_signature_once::<AcceptanceBatch>(digest, member.signing_key, signature);
+            committee.verify_signature::<AcceptanceBatch>(coordinator, digest, signature);
         verified.map_or(Err(violation), |()| Ok(true))
     }
 

@@ -216,22 +216,6 @@ fn known_issue_leader_applies_an_order_after_its_refusal() {
     );
 }
 
-/// Two of four signatures are no majority, but the holder of the founding `consortium.toml` knows three members.
-#[test]
-#[should_panic(expected = "known issue: a minority signs a receipt")]
-fn known_issue_earlier_committee_verifies_a_receipt_of_a_minority() {
-    let mut cluster = start_cluster(4);
-    let submission = cluster.process(0, ProofKind::Valid(0));
-    let mut receipt = cluster.get_receipt(&submission);
-    receipt.batch.signatures.retain(|id, _| id.0 <= 2);
-    assert!(receipt.verify(&cluster.state.committees).is_err());
-    let known = CommitteeChain::new(&create_consortium(3));
-    assert!(
-        receipt.verify(&known).is_err(),
-        "known issue: a minority signs a receipt"
-    );
-}
-
 /// The coordinates are bytes of a hash, and the prover never has the model. Only a proof of training would show that.
 #[test]
 #[should_panic(expected = "known issue: an update that no training produced has a receipt")]

@@ -344,3 +344,45 @@ fn eviction_of_a_non_member_keeps_a_certificate_that_an_evicted_member_can_compl
         Ok(Settlement::Certificate(certificate))
     );
 }
+
+/// Two of four signatures are no majority, but the holder of the founding `consortium.toml` knows three members.
+#[test]
+fn smaller_committee_counts_no_signature_of_its_successor() {
+    let addition = Operation::AddCoordinator(create_member(4));
+    let (old, new) = (CoordinatorId(3), create_member(4));
+    for (change, expected) in [
+        (addition, false),
+        (Operation::ReplaceCoordinator { old, new }, true),
+    ] {
+        let mut cluster = Cluster::start();
+        cluster.operate(change).unwrap();
+        cluster.apply(create_ready_report(&cluster.state, CoordinatorId(4)));
+        cluster.accept_banks(0..2);
+        cluster.publish();
+        cluster.advance();
+        let (proof, submission) = cluster.prepare(0, crate::support::proofs::ProofKind::Valid(0));
+        cluster.submit(&submission);
+        cluster.store(&submission);
+        cluster.decide(proof, &submission);
+        cluster.request_abort();
+        for id in [1, 2, 4].map(CoordinatorId) {
+            let mut signer = create_signer(id, &create_consortium(3), Record::default());
+            let signatures = sync_output(signer.sign_logged(&cluster.state)).0.signatures;
+            cluster.apply(Command::Endorse {
+                coordinator: id,
+                signatures,
+            });
+        }
+        let mut receipt = cluster.get_receipt(&submission);
+        let mut abort = Endorsed::clone(cluster.state.get_certificate(2).unwrap());
+        let [current, founding] = [
+            cluster.state.committees,
+            CommitteeChain::new(&create_consortium(3)),
+        ];
+        assert!(receipt.verify(&current).is_ok() && current.verify_certificate(&abort).is_ok());
+        receipt.batch.signatures.retain(|id, _| id.0 <= 2);
+        abort.signatures.retain(|id, _| id.0 <= 2);
+        assert_eq!(receipt.verify(&founding).is_ok(), expected);
+        assert_eq!(founding.verify_certificate(&abort).is_ok(), expected);
+    }
+}
