@@ -184,3 +184,17 @@ The same reviewer read the others' changes up to `dcc420f`:
 
 Up to `e6e4884`, the tests of three undone fixes in `cluster_restarts.rs`, `failing_disks.rs` and `power_losses.rs` became known issues. `old_volumes_do_not_replace_the_absent_member_*` still requires the error
 to name the member, but no longer the round. `a_new_session_asks_a_second_coordinator_at_once` is stricter, since it no longer passes by reaching the rate limit.
+
+## Loosened before release 0.4, and checked afterwards
+
+A model that had written none of these changes read each against the code.
+
+| Test | Verdict |
+|---|---|
+| `alarm_of_a_stopped_node_grows_older_*`, `669870d5` | **It hid a bug, and is restored.** A new leader dropped the alarms of a stopped node, although the manual promises 15 minutes. The leader now inherits them. The test fails if the alarm ever disappears, and also kills the leader |
+| `alarm_of_another_node_grows_older_without_a_leader` | The same excuse, and restored too |
+| `list_confirmed_orders`, `fae4c050` | **Narrowed.** The earlier rule is wrong: it fails at seed 3719, since what the leaver holds does not reach its replacement. But the change dropped the adversary's confirmation for every order. It now counts again, and only the leaver's does not |
+| `bank_congestion.rs`, `1cf8a557` | **Loosened.** It had required one receiving node, and under 5 bodies in all, at a round trip of 100 ms with pauses of 3 s per 350 kB and of 5 s per 200 kB. It kept only the second pause, on a fast link, with 8 bodies and any number of nodes. The product changed, and the test followed it |
+| The old-volume test, `fe113f88` | Deleted with the fix that it tested, so the [bug](bugs/old-volume-was-not-read.md) had no test at all |
+| `old_volumes_do_not_replace_*` | Loosened: its error no longer had to name the round. The restart now names the rounds that it would drop, and the next test in that file checks the number |
+| The signers' check of liveness | It excused an [abort that waits for a signer](bugs/abort-waits-for-a-missing-signer.md), and no longer does |

@@ -31,6 +31,9 @@ pub struct NodeConfig {
     pub advertised_address: Option<String>,
     /// The socket of the read-only page, the metrics and the health checks; none by default.
     pub monitor_address: Option<SocketAddr>,
+    /// The DNS names by which clients may call `monitor_address`, besides `localhost`.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub monitor_hosts: Vec<String>,
     /// Who may read the outcomes of single banks at `monitor_address`.
     #[serde(skip_serializing_if = "MonitorAudience::is_default")]
     pub monitor_bank_outcomes: MonitorAudience,
@@ -79,6 +82,7 @@ impl Default for NodeConfig {
             listen_address: None,
             advertised_address: None,
             monitor_address: None,
+            monitor_hosts: Vec::new(),
             monitor_bank_outcomes: MonitorAudience::default(),
             proxy: None,
             verifier_threads: None,
@@ -116,6 +120,14 @@ impl NodeConfig {
         if !(64..=65_536).contains(&memory_mib) {
             return refuse(format!(
                 "upload_memory_mib is {memory_mib}; expected 64 to 65536"
+            ));
+        }
+        let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);
+        let is_name =
+            |host: &&String| host.bytes().all(is_name_byte) && !host.trim_matches('.').is_empty();
+        if let Some(host) = self.monitor_hosts.iter().find(|host| !is_name(host)) {
+            return refuse(format!(
+                "monitor_hosts has {host:?}; expected a DNS name without a scheme, a port or a wildcard"
             ));
         }
         let limits = &self.bank_limits;

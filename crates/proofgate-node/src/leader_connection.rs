@@ -440,6 +440,7 @@ impl LeaderConnection {
             );
         }
         let view = response.view;
+        *self.node.monitor.registry.lock() = view.registry.clone();
         let own = self.node.principal;
         for (flag, value) in [
             (&self.is_slow, view.is_slow_minority(own)),

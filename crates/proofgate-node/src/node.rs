@@ -100,7 +100,7 @@ impl Node {
         if let Some(address) = self.config.monitor_address {
             tasks.spawn_fallible(crate::monitor::serve(
                 address,
-                self.config.monitor_bank_outcomes,
+                self.config.clone(),
                 self.monitor.clone(),
             ));
         }

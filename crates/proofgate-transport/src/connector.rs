@@ -72,6 +72,8 @@ pub(crate) async fn open_connection(
                 .connect(server_name, configure_socket(socket, traffic.clone())?)
                 .await
                 .map_err(ConnectionFailure::from_handshake)?;
+            let peer_traffic = identity.get_peers().get_traffic(endpoint.principal);
+            stream.get_mut().0.peer_traffic = Some(peer_traffic);
             // In TLS 1.3 a client learns from the first record whether its certificate was accepted.
             if stream
                 .fill_buf()

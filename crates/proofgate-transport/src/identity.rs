@@ -20,7 +20,7 @@ use rustls::{
 };
 
 use crate::{
-    Peer,
+    Peer, Peers,
     connection_failure::NodeVerifier,
     pki::{
         CA_CERTIFICATE_FILE, CERTIFICATE_FILE, ExpiringPeers, Expiry, KEY_FILE, PemKind, PkiError,
@@ -53,6 +53,7 @@ struct Inner {
     checked_at: Mutex<Instant>,
     expiry_logged_at: Mutex<Option<Instant>>,
     expiring_peers: ExpiringPeers,
+    peers: Peers,
 }
 
 #[derive(PartialEq)]
@@ -91,6 +92,7 @@ impl Identity {
             checked_at: Mutex::new(Instant::now()),
             expiry_logged_at: Mutex::default(),
             expiring_peers: ExpiringPeers::default(),
+            peers: Peers::default(),
         }));
         identity.log_approaching_expiry(expiry);
         Ok(identity)
@@ -180,6 +182,11 @@ impl Identity {
     /// Returns the banks and operators that this identity serves, if their certificates expire.
     pub fn get_expiring_peers(&self) -> &ExpiringPeers {
         &self.0.expiring_peers
+    }
+
+    /// Returns what the connections of this identity share about their peers.
+    pub fn get_peers(&self) -> &Peers {
+        &self.0.peers
     }
 
     /// Returns the credentials, rebuilt if the files have changed or an authority has expired.

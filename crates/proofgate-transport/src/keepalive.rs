@@ -53,7 +53,7 @@ impl KeepalivePolicy {
     }
 }
 
-/// The TCP payload of all connections of one client.
+/// The TCP payload of all connections of one client, or with one peer.
 #[derive(Default)]
 pub(crate) struct Traffic {
     sent_bytes: AtomicU64,
@@ -212,6 +212,8 @@ pub(crate) struct MonitoredStream {
     socket: TcpStream,
     pub activity: Arc<Activity>,
     pub traffic_reporter: Option<TrafficReporter>,
+    /// Set once the handshake has identified the peer.
+    pub peer_traffic: Option<Arc<Traffic>>,
     is_send_buffer_full: bool,
 }
 
@@ -225,6 +227,7 @@ impl MonitoredStream {
             socket,
             activity,
             traffic_reporter: None,
+            peer_traffic: None,
             is_send_buffer_full: false,
         }
     }
@@ -247,10 +250,9 @@ impl AsyncRead for MonitoredStream {
         let result = Pin::new(&mut self.socket).poll_read(context, buffer);
         if result.is_ready() {
             let byte_count = (buffer.filled().len() - initial_length) as u64;
-            self.activity
-                .traffic
-                .received_bytes
-                .fetch_add(byte_count, Relaxed);
+            for traffic in self.peer_traffic.iter().chain([&self.activity.traffic]) {
+                traffic.received_bytes.fetch_add(byte_count, Relaxed);
+            }
             self.activity.record_response();
         }
         result
@@ -278,10 +280,9 @@ impl AsyncWrite for MonitoredStream {
             if let Some(reporter) = &mut this.traffic_reporter {
                 reporter.record_write(byte_count, || read_sent_totals(&this.socket));
             }
-            self.activity
-                .traffic
-                .sent_bytes
-                .fetch_add(byte_count as u64, Relaxed);
+            for traffic in self.peer_traffic.iter().chain([&self.activity.traffic]) {
+                traffic.sent_bytes.fetch_add(byte_count as u64, Relaxed);
+            }
             if was_full {
                 self.activity.record_response();
             }

@@ -226,6 +226,8 @@ impl Server {
             expiring_peers.record_connection(peer.principal, expiry);
         }
         stream.get_mut().0.move_to_runtime(self.get_runtime(peer))?;
+        let peer_traffic = self.identity.get_peers().get_traffic(peer.principal);
+        stream.get_mut().0.peer_traffic = Some(peer_traffic);
         if stream.get_ref().1.alpn_protocol() == Some(RELAY_PROTOCOL.as_bytes()) {
             return Ok(Accepted::Tunnel(peer, Box::new(stream)));
         }

@@ -16,7 +16,11 @@ use proofgate_dataplane::body::StoreObserver;
 use tokio::time::sleep;
 
 use super::Ingest;
-use crate::{failpoint, monitor::Monitor, node::run_blocking};
+use crate::{
+    failpoint,
+    monitor::{DiskSample, Monitor},
+    node::run_blocking,
+};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The ticks of a round, and the zeros with which the log grows.
@@ -64,6 +68,11 @@ impl DiskSpace {
         });
         self.reserved_bytes.store(reserved_bytes, Relaxed);
         let free_bytes = disk.f_bavail * disk.f_frsize;
+        *self.monitor.disk.lock() = Some(DiskSample {
+            size_bytes: disk.f_blocks * disk.f_frsize,
+            free_bytes,
+            reserved_bytes,
+        });
         let is_full = free_bytes < reserved_bytes + body_bytes || failpoint::trigger("disk_space");
         if !self.is_full.swap(is_full, Relaxed) && is_full {
             let message = format!(

@@ -2,6 +2,7 @@
 
 mod history_routes;
 mod metrics;
+mod node_metrics;
 mod server;
 mod status_metrics;
 
@@ -12,11 +13,11 @@ use std::{
         Arc, OnceLock, Weak,
         atomic::{AtomicBool, Ordering},
     },
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use parking_lot::Mutex;
-use proofgate_core::{BankId, Principal};
+use proofgate_core::{BankId, NodeRegistry, Principal};
 use proofgate_proto::{
     advice::list_advice,
     health::Health,
@@ -26,7 +27,7 @@ use proofgate_transport::Identity;
 use serde::Serialize;
 
 use self::metrics::Metrics;
-pub(crate) use self::server::serve;
+pub(crate) use self::{node_metrics::DiskSample, server::serve};
 
 /// An alarm stays raised for this long after its latest occurrence.
 pub(crate) const ALARM_DURATION: Duration = Duration::from_secs(900);
@@ -53,6 +54,11 @@ pub(crate) struct Monitor {
     record_failed_at: Mutex<Option<Instant>>,
     pub metrics: Metrics,
     pub started_at: Instant,
+    start_time: SystemTime,
+    /// The sites of the nodes, according to the latest view.
+    pub registry: Mutex<Arc<NodeRegistry>>,
+    /// Set on the nodes that have a data directory.
+    pub disk: Mutex<Option<DiskSample>>,
     /// Set on coordinators.
     pub cluster: OnceLock<Weak<dyn ClusterSource>>,
 }
@@ -84,6 +90,9 @@ impl Monitor {
             is_connected: AtomicBool::new(false),
             metrics: Metrics::new(),
             started_at: Instant::now(),
+            start_time: SystemTime::now(),
+            registry: Mutex::default(),
+            disk: Mutex::default(),
             cluster: OnceLock::new(),
         }
     }

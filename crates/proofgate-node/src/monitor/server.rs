@@ -26,7 +26,7 @@ use hyper_util::{
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::{Monitor, MonitorState, history_routes};
-use crate::config::MonitorAudience;
+use crate::NodeConfig;
 
 /// A further connection closes the oldest, so clients can neither use up the node's files nor lock a monitor out.
 const MAX_CONNECTIONS: usize = 32;
@@ -66,10 +66,10 @@ const RESPONSE_HEADERS: [(header::HeaderName, &str); 3] = [
     (header::CACHE_CONTROL, "no-store"),
 ];
 
-/// Serves `monitor` on `address`, and the outcomes of single banks only to `bank_audience`.
+/// Serves `monitor` on `address`, to the host names and the clients that `config` admits.
 pub(crate) async fn serve(
     address: SocketAddr,
-    bank_audience: MonitorAudience,
+    config: NodeConfig,
     monitor: Arc<Monitor>,
 ) -> anyhow::Result<()> {
     let mut listener = proofgate_transport::bind(address)
@@ -91,10 +91,17 @@ pub(crate) async fn serve(
                 )
             }),
         )
-        .merge(history_routes::create_router(bank_audience))
+        .merge(history_routes::create_router(config.monitor_bank_outcomes))
+        .layer(middleware::from_fn_with_state(
+            config.monitor_hosts.into(),
+            check_host,
+        ))
+        // These reveal nothing, and load balancers call them by any name.
         .route("/healthz", get("alive\n"))
         .route("/readyz", get(check_readiness))
-        .layer(middleware::from_fn(check_host))
+        .layer(middleware::map_response(async |response: Response| {
+            (RESPONSE_HEADERS, response)
+        }))
         .with_state(monitor);
     let (mut connections, mut by_age) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
     loop {
@@ -123,22 +130,25 @@ async fn check_readiness(State(monitor): MonitorState) -> (StatusCode, &'static 
     }
 }
 
-/// Refuses every DNS name but `localhost`. Otherwise a web page whose name its owner rebinds to
+/// Refuses every DNS name but `localhost` and `hosts`. Otherwise a web page whose name its owner rebinds to
 /// this address could read the responses in an operator's browser.
-async fn check_host(request: Request, next: Next) -> Response {
+async fn check_host(State(hosts): State<Arc<[String]>>, request: Request, next: Next) -> Response {
     let authority = request
         .headers()
         .get(header::HOST)
         .and_then(|value| Authority::try_from(value.as_bytes()).ok());
     let host = authority.as_ref().map_or("", Authority::host);
-    if host.eq_ignore_ascii_case("localhost")
+    let is_host =
+        |name: &str| (name.trim_end_matches('.')).eq_ignore_ascii_case(host.trim_end_matches('.'));
+    if is_host("localhost")
+        || hosts.iter().any(|name| is_host(name))
         || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
     {
-        return (RESPONSE_HEADERS, next.run(request).await).into_response();
+        return next.run(request).await;
     }
     (
         StatusCode::MISDIRECTED_REQUEST,
-        "the Host header must be an IP address or localhost\n",
+        "the Host header must be an IP address, localhost, or a name in the node's monitor_hosts\n",
     )
         .into_response()
 }

@@ -1,44 +1,24 @@
 //! The gauges that a scrape derives from the node's report, so that they agree with the page.
 
-use std::{sync::atomic::AtomicU64, time::SystemTime};
+use std::sync::atomic::AtomicU64;
 
 use prometheus_client::{
-    metrics::{
-        family::Family,
-        gauge::{ConstGauge, Gauge},
-    },
+    metrics::{family::Family, gauge::Gauge},
     registry::Registry,
 };
 use proofgate_core::state::Phase;
 use proofgate_proto::status::ClusterStatus;
 
-use super::Monitor;
+use super::{Monitor, node_metrics::register_gauges};
 
 impl Monitor {
     /// Returns all metrics in the OpenMetrics text format.
     pub(super) fn encode_metrics(&self) -> String {
         let (report, mut registry) = (self.build_report(), Registry::with_prefix("proofgate"));
         self.metrics.register(&mut registry);
-        let expiry = self
-            .identity
-            .get_certificate_expiry()
-            .duration_since(SystemTime::UNIX_EPOCH)
-            .unwrap_or_default();
-        register_gauges(
-            &mut registry,
-            [
-                (
-                    "ready",
-                    "Whether the node is in contact with a leader and, if a coordinator, votes",
-                    report.is_ready.into(),
-                ),
-                (
-                    "certificate_expiry_timestamp_seconds",
-                    "When the node's certificate expires",
-                    expiry.as_secs_f64(),
-                ),
-            ],
-        );
+        self.register_node(&mut registry);
+        let help = "Whether the node is in contact with a leader and, if a coordinator, votes";
+        register_gauges(&mut registry, [("ready", help, report.is_ready.into())]);
         let alarms = report.alarms.into_iter().map(|alarm| {
             (
                 vec![("node", alarm.node.to_string()), ("kind", alarm.kind)],
@@ -113,10 +93,26 @@ fn register_cluster(registry: &mut Registry, cluster: &ClusterStatus) {
     register_family(
         registry,
         "node_up",
-        "Whether the node is up; NaN if that is unknown for lack of a leader",
+        "Whether the node is up; NaN if that is unknown",
         nodes,
     );
+    let drains =
+        (cluster.nodes.iter()).map(|it| (vec![("node", it.node.to_string())], it.is_drained));
+    register_family(
+        registry,
+        "node_drained",
+        "Whether the node is drained",
+        drains,
+    );
     register_training(registry, cluster);
+    let mut rounds = cluster.rounds.iter();
+    if let Some(unix_ms) = rounds.find_map(|round| round.times.opened_unix_ms) {
+        let help = "When the latest announced round opened";
+        register_gauges(
+            registry,
+            [("round_opened_timestamp_seconds", help, unix_ms as f64 / 1e3)],
+        );
+    }
     let ended = cluster
         .rounds
         .iter()
@@ -135,6 +131,11 @@ fn register_cluster(registry: &mut Registry, cluster: &ClusterStatus) {
         registry,
         [
             ("round", "The latest opened round", round.round as f64),
+            (
+                "round_duration_seconds",
+                "Its scheduled duration",
+                round.duration_ms as f64 / 1e3,
+            ),
             (
                 "round_remaining_seconds",
                 "Time until its deadline",
@@ -195,12 +196,6 @@ fn register_training(registry: &mut Registry, cluster: &ClusterStatus) {
     let means = (report.metrics.iter())
         .filter_map(|metric| Some((vec![("name", metric.name.clone())], metric.mean?)));
     register_family(registry, "metric_mean", "Its declared metrics", means);
-}
-
-fn register_gauges<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, f64); N]) {
-    for (name, help, value) in gauges {
-        registry.register(name, help, ConstGauge::new(value));
-    }
 }
 
 fn register_family(

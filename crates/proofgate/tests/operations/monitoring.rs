@@ -22,6 +22,10 @@ async fn start_monitored_cluster() -> (TestCluster, Principal) {
         .get_directory()
         .get_node(parse_principal("coordinator-2"));
     (private.update_config(|config| config.monitor_bank_outcomes = MonitorAudience::None)).unwrap();
+    let named = cluster
+        .get_directory()
+        .get_node(parse_principal("coordinator-1"));
+    (named.update_config(|config| config.monitor_hosts = vec!["node.example.org".into()])).unwrap();
     let cluster = cluster.start_nodes().await;
     cluster.open_round().await;
     cluster.run_operator("abort 1 --reason test");
@@ -50,6 +54,9 @@ async fn metrics_and_health_checks_follow_the_cluster() {
         "proofgate_round_accepted 1.0\n",
         "proofgate_aborted_round 1.0\n",
         "proofgate_banks 5.0\n",
+        "proofgate_build_info{node=\"coordinator-1\",version=\"0.",
+        "proofgate_disk_free_bytes ",
+        "{direction=\"sent\",peer=\"coordinator-2\",peer_site=\"2\",scope=\"cross_site\"} ",
         "proofgate_node_up{node=\"coordinator-1\"} 1.0\n",
         "proofgate_outcomes_total{outcome=\"mask_mismatch\"} 0\n",
         "proofgate_alarm{node=\"verifier-1\",kind=\"certificate_expiring\"} 1.0\n",
@@ -105,6 +112,9 @@ async fn metrics_and_health_checks_follow_the_cluster() {
         .unwrap();
     let body_length = proofgate_core::Body::get_length(&context.parameters);
     assert_eq!(sum_series("upload_bytes_total"), body_length as f64);
+    let from_banks =
+        r#"traffic_bytes_total{direction="received",peer="bank",peer_site="",scope="client"}"#;
+    assert!(sum_series(from_banks) > body_length as f64);
     assert_eq!(sum_series("store_seconds_count"), 1.0);
     assert_eq!(
         sum_series("verification_seconds_count"),
@@ -120,6 +130,9 @@ async fn metrics_and_health_checks_follow_the_cluster() {
         ("[::1]:1", "GET /", "200"),
         ("rebound.example.org", "GET /status.json", "421"),
         ("127.0.0.1.example.org", "GET /metrics", "421"),
+        ("Node.Example.org.:7480", "GET /metrics", "200"),
+        ("other.node.example.org", "GET /metrics", "421"),
+        ("balancer.example.org", "GET /healthz", "200"),
         ("localhost", "POST /status.json", "405"),
     ] {
         assert_contains(
