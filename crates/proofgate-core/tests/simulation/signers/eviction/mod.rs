@@ -130,7 +130,9 @@ fn run_seed(seed: u64) -> BTreeSet<String> {
 impl Run {
     /// Returns the longest chain that a majority holds together with the adversary.
     fn list_confirmed_orders(&self) -> Vec<Arc<Signed<Order>>> {
-        let founders = &self.replicas[..self.replicas.len() - 1];
+        // What the leaver, which is the first founder, holds need not reach its replacement.
+        let has_left = self.world.oracle.events.contains("committee changed");
+        let founders = &self.replicas[usize::from(has_left)..self.replicas.len() - 1];
         let chains = founders
             .iter()
             .map(|replica| replica.state.operator_chain.get_orders());
