@@ -302,7 +302,10 @@ fn find_unsigned_operation(
     administration: &Administration,
 ) -> Option<Operation> {
     ordered.chain.get_charter()?;
-    let (found, signed) = (&administration.roster.exclusions, &ordered.exclusions);
+    let (found, signed) = (
+        &administration.roster.exclusions,
+        &ordered.roster.exclusions,
+    );
     let keys = &found.revoked_keys - &signed.revoked_keys;
     if !keys.is_empty() {
         return Some(Operation::RestateRevokedKeys(keys));

@@ -56,7 +56,7 @@ impl OrderRecord {
         });
         let ordered = OrderedState::replay(consortium, committees, &self.orders);
         Exclusions {
-            revoked_keys: (ordered.map(|it| it.exclusions.revoked_keys)).unwrap_or_default(),
+            revoked_keys: (ordered.map(|it| it.roster.exclusions.revoked_keys)).unwrap_or_default(),
             revoked_principals: revoked.collect(),
             ..Exclusions::default()
         }

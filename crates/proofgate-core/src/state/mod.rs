@@ -42,6 +42,7 @@ mod operate;
 mod operation;
 mod operation_error;
 mod order;
+mod order_effects;
 mod order_encoding;
 mod ordered_state;
 mod proposal;
@@ -80,6 +81,7 @@ pub use cluster_state::ClusterState;
 pub use command::{Command, ExpiredBodies, Fold, Readiness, RoundCommand};
 pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
 pub use matches::MatchedClaims;
+use operate::OrderRules;
 pub use operation::{ModelChange, Operation};
 pub use operation_error::OperationError;
 pub use order::{OperationRecord, OperatorChain, Order};
@@ -143,22 +145,9 @@ impl ClusterState {
             return changes.violations.push(violation);
         }
         match command {
-            // The releases that logged these commands refused later rules, and a replay must too.
-            Command::Operate(order) | Command::OperateV2(order)
-                if let Some(settings) = order::get_settings(&order)
-                    && let version @ 4.. = settings.training.get_version() =>
-            {
-                let error = proofgate_model::SettingsError::OutOfRange {
-                    parameter: "version",
-                    value: version.into(),
-                    expected: "1 to 3",
-                };
-                self.apply_order_with(order, |_, _, _, _| Err(error.into()), changes);
-            }
-            Command::Operate(order) => self.apply_order(order, changes),
-            Command::OperateV2(order) | Command::OperateV3(order) => {
-                self.apply_order_with(order, Self::operate_v2, changes)
-            }
+            Command::Operate(order) => self.apply_order(order, OrderRules::V1, changes),
+            Command::OperateV2(order) => self.apply_order(order, OrderRules::V2, changes),
+            Command::OperateV3(order) => self.apply_order(order, OrderRules::V3, changes),
             Command::ReportReady(report) => self.record_readiness(&report),
             Command::WithdrawReadiness(newcomer) => self.withdraw_readiness(newcomer),
             Command::OfferSubsetKey(offer) => {

@@ -1,4 +1,4 @@
-//! Applies the operators' orders to the state.
+//! Checks the operators' orders against the state, and applies them to it and to its round.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -6,11 +6,12 @@ use std::{
 };
 
 use super::{
-    Enrollment, Exclusions, OperationError, Phase, Roster,
+    OperationError, Phase, Roster, Round,
     changes::Changes,
     cluster_state::ClusterState,
     operation::{MAX_REASON_BYTES, Operation},
-    order::{OperationRecord, Order},
+    order::{OperationRecord, Order, get_settings},
+    order_effects::OrderedValues,
     registration::check_new_key,
 };
 use crate::{
@@ -18,105 +19,145 @@ use crate::{
     Role, RoundSettings, Signed, statements::derive_parameters,
 };
 
+/// The log command that carries an order. A stored log replays by the rules of the release that wrote it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum OrderRules {
+    V1,
+    V2,
+    V3,
+}
+
 impl ClusterState {
-    pub(super) fn operate(
+    /// Records `order` if it names the head and has a new id, and applies it unless a check refuses it.
+    pub(super) fn apply_order(
         &mut self,
-        operator: Principal,
-        operation: Operation,
+        order: Arc<Signed<Order>>,
+        rules: OrderRules,
         changes: &mut Changes,
-    ) -> Result<(), OperationError> {
-        match operation {
-            Operation::LoadModel { .. } if self.get_next_round_number() > 1 => {
-                return Err(OperationError::ModelAfterFirstRound);
-            }
-            Operation::LoadModel { state, dimension } => {
-                self.check_feasible(&self.settings, Some((state, dimension)), &self.roster)?;
-                self.model = Some((state, dimension));
-            }
-            Operation::Configure(settings) => {
-                settings.check_participant_floor(self.get_participant_floor(u64::MAX))?;
-                self.check_feasible(&settings, self.model, &self.roster)?;
-                self.settings = settings;
-            }
-            Operation::Enroll(banks) => self.enroll(banks)?,
-            Operation::RotateKey(bank, key) => self.rotate_key(bank, key)?,
-            Operation::Revoke(principal) => self.revoke(principal, changes)?,
-            Operation::RevokeNonMember(id) if self.may_be_admitted(id) => {
-                return Err(OperationError::AlreadyAdmitted(id));
-            }
-            Operation::RevokeNonMember(id) => self.revoke(id.into(), changes)?,
-            Operation::Drain(node) | Operation::Undrain(node)
-                if matches!(node.role, Role::Bank | Role::Operator) =>
-            {
-                return Err(OperationError::NotANode(node));
-            }
-            Operation::Drain(node) => _ = self.get_exclusions_mut().drained_nodes.insert(node),
-            Operation::Undrain(node) => _ = self.get_exclusions_mut().drained_nodes.remove(&node),
-            Operation::ReplaceCoordinator { old, new } => self.order_succession(Some(old), new)?,
-            Operation::AddCoordinator(new) => self.order_succession(None, new)?,
-            Operation::Register(nodes) => self.register_nodes(nodes)?,
-            Operation::AddOperator(operator) => self.check_new_operator(operator)?,
-            Operation::SetOperator(..) | Operation::SetApprovalThreshold(_) => {
-                self.check_key_operation(&operation)?
-            }
-            Operation::WithdrawApproval(_) => {}
-            Operation::Upgrade(upgrade) => self.upgrade_cluster(*upgrade)?,
-            #[expect(clippy::unreachable, reason = "`apply` calls `check_command` first")]
-            Operation::Evict(_) => unreachable!("check_command refuses an eviction"),
-            Operation::SetSizes(sizes) => {
-                sizes.iter().try_for_each(|sizes| self.check_sizes(sizes))?;
-                self.check_capacity(&self.settings, self.model, &self.roster, sizes.as_ref())?;
-            }
-            Operation::ReplaceModel(change) => {
-                if self.model.is_none() {
-                    return Err(OperationError::NoModel);
-                }
-                if change.ended_round > self.certificates.len() as u64 {
-                    return Err(OperationError::NotEnded(change.ended_round));
-                }
-                let model = Some((change.state, change.dimension));
-                self.check_feasible(&self.settings, model, &self.roster)?;
-            }
-            Operation::SetCheckpoints(policy) => policy.validate()?,
-            Operation::RecordRefusal { cause, .. } => {
-                return Err(OperationError::RecordedRefusal(cause));
-            }
-            Operation::RestateRevokedKeys(keys) => {
-                if let Some(&key) = keys.difference(&self.roster.exclusions.revoked_keys).next() {
-                    return Err(OperationError::KeyNotRevoked(key));
-                }
-            }
-            Operation::Pause => self.round_limit = Some(0),
-            Operation::Resume { .. } if self.model.is_none() => {
-                return Err(OperationError::NoModel);
-            }
-            Operation::Resume { .. } if self.roster.banks.is_empty() => {
-                return Err(OperationError::NoBank);
-            }
-            Operation::Resume { round_limit } => self.round_limit = round_limit,
-            Operation::Abort { reason, .. } if reason.len() > MAX_REASON_BYTES => {
-                return Err(OperationError::ReasonTooLong {
-                    length: reason.len(),
-                    limit: MAX_REASON_BYTES,
-                });
-            }
-            Operation::Abort {
-                round: number,
-                reason,
-            } => {
-                let round = self
-                    .round
-                    .as_mut()
-                    .filter(|round| round.get_number() == number && round.certificate.is_none())
-                    .ok_or(OperationError::NotInProgress(number))?;
-                round.abort(AbortReason::Operator { operator, reason }, changes);
-            }
+    ) {
+        let (statement, first_round) = (&order.statement, self.get_next_round_number());
+        if statement.previous != self.operator_chain.head
+            || self.find_operation(statement.id).is_some()
+        {
+            return;
         }
-        Ok(())
+        let result = self.check_order(&order, rules);
+        let error = result.as_ref().err().map(ToString::to_string);
+        (self.operations).push(OperationRecord::new(&order, error).into());
+        if result.is_err() {
+            return;
+        }
+        let values = OrderedValues {
+            chain: &self.operator_chain,
+            roster: Arc::make_mut(&mut self.roster),
+            registry: Arc::make_mut(&mut self.registry),
+            settings: &mut self.settings,
+            model: &mut self.model,
+            round_limit: &mut self.round_limit,
+        };
+        values.apply_operation(&statement.operation, first_round);
+        self.update_succession(&statement.operation);
+        if let Some(round) = &mut self.round {
+            round.apply_order(&order, rules, changes);
+        }
+        self.operator_chain.push(order);
     }
 
-    fn get_exclusions_mut(&mut self) -> &mut Exclusions {
-        &mut Arc::make_mut(&mut self.roster).exclusions
+    fn check_order(&self, order: &Signed<Order>, rules: OrderRules) -> Result<(), OperationError> {
+        self.get_authority().check_order(order)?;
+        if rules < OrderRules::V3
+            && let Some(settings) = get_settings(order)
+            && let version @ 4.. = settings.training.get_version()
+        {
+            let error = proofgate_model::SettingsError::OutOfRange {
+                parameter: "version",
+                value: version.into(),
+                expected: "1 to 3",
+            };
+            return Err(error.into());
+        }
+        let require = |holds: bool, error| holds.then_some(()).ok_or(error);
+        match order.statement.operation {
+            Operation::LoadModel { state, dimension } => {
+                let is_first = self.get_next_round_number() == 1;
+                require(is_first, OperationError::ModelAfterFirstRound)?;
+                self.check_feasible(&self.settings, Some((state, dimension)), &self.roster)
+            }
+            Operation::Configure(ref settings) => {
+                settings.check_participant_floor(self.get_participant_floor(u64::MAX))?;
+                self.check_feasible(settings, self.model, &self.roster)
+            }
+            Operation::Enroll(ref banks) => self.check_enrollment(banks),
+            Operation::RotateKey(bank, key) => {
+                check_new_key(bank.into(), key, &mut list_used_keys(&self.roster))?;
+                self.check_enrolled(bank)
+            }
+            Operation::Revoke(Principal {
+                role: Role::Bank,
+                id,
+            }) => {
+                if rules == OrderRules::V1 {
+                    self.check_capacity_without(BankId(id))?;
+                }
+                self.check_enrolled(BankId(id))
+            }
+            Operation::Revoke(principal) => self.check_revocation(principal),
+            Operation::RevokeNonMember(id) => {
+                require(
+                    !self.may_be_admitted(id),
+                    OperationError::AlreadyAdmitted(id),
+                )?;
+                self.check_revocation(id.into())
+            }
+            Operation::Drain(node) | Operation::Undrain(node) => {
+                let is_node = !matches!(node.role, Role::Bank | Role::Operator);
+                require(is_node, OperationError::NotANode(node))
+            }
+            Operation::ReplaceCoordinator { old, ref new } => self.check_succession(Some(old), new),
+            Operation::AddCoordinator(ref new) => self.check_succession(None, new),
+            Operation::Register(ref nodes) => self.check_registrations(nodes),
+            Operation::AddOperator(operator) => self.check_new_operator(operator),
+            Operation::SetOperator(..) | Operation::SetApprovalThreshold(_) => {
+                self.check_key_operation(&order.statement.operation)
+            }
+            Operation::Upgrade(ref upgrade) => self.check_upgrade(upgrade),
+            #[expect(clippy::unreachable, reason = "`apply` calls `check_command` first")]
+            Operation::Evict(_) => unreachable!("check_command refuses an eviction"),
+            Operation::SetSizes(ref sizes) => {
+                sizes.iter().try_for_each(|sizes| self.check_sizes(sizes))?;
+                self.check_capacity(&self.settings, self.model, &self.roster, sizes.as_ref())
+            }
+            Operation::ReplaceModel(change) => {
+                require(self.model.is_some(), OperationError::NoModel)?;
+                let has_ended = change.ended_round <= self.certificates.len() as u64;
+                require(has_ended, OperationError::NotEnded(change.ended_round))?;
+                let model = Some((change.state, change.dimension));
+                self.check_feasible(&self.settings, model, &self.roster)
+            }
+            Operation::SetCheckpoints(policy) => Ok(policy.validate()?),
+            Operation::RecordRefusal { ref cause, .. } => {
+                Err(OperationError::RecordedRefusal(cause.clone()))
+            }
+            Operation::RestateRevokedKeys(ref keys) => {
+                let unrevoked = keys.difference(&self.roster.exclusions.revoked_keys).next();
+                unrevoked.map_or(Ok(()), |&key| Err(OperationError::KeyNotRevoked(key)))
+            }
+            Operation::Pause | Operation::WithdrawApproval(_) => Ok(()),
+            Operation::Resume { .. } => {
+                require(self.model.is_some(), OperationError::NoModel)?;
+                require(!self.roster.banks.is_empty(), OperationError::NoBank)
+            }
+            Operation::Abort { round, ref reason } => {
+                let (length, limit) = (reason.len(), MAX_REASON_BYTES);
+                require(
+                    length <= limit,
+                    OperationError::ReasonTooLong { length, limit },
+                )?;
+                let is_in_progress = (self.round.as_ref())
+                    .is_some_and(|it| it.get_number() == round && it.certificate.is_none());
+                require(is_in_progress, OperationError::NotInProgress(round))
+            }
+        }
     }
 
     /// Checks that a round could open, which includes that the sum of all banks cannot overflow.
@@ -182,101 +223,33 @@ impl ClusterState {
         self.check_capacity(&self.settings, self.model, &roster, Some(&sizes))
     }
 
-    fn enroll(&mut self, banks: Vec<(BankId, PublicKey)>) -> Result<(), OperationError> {
+    fn check_enrollment(&self, banks: &[(BankId, PublicKey)]) -> Result<(), OperationError> {
         let mut roster = Roster::clone(&self.roster);
         let mut used_keys = list_used_keys(&roster);
-        for (bank, key) in banks {
-            match roster.banks.get(&bank) {
-                Some(enrollment) if enrollment.key == key => continue,
-                Some(_) => {
-                    return Err(OperationError::AlreadyEnrolled(bank));
-                }
+        for &(bank, key) in banks {
+            match roster.set_bank_key(bank, key, self.get_next_round_number()) {
+                Some(old_key) if old_key == key => {}
+                Some(_) => return Err(OperationError::AlreadyEnrolled(bank)),
                 None => check_new_key(bank.into(), key, &mut used_keys)?,
             }
-            roster.banks.insert(
-                bank,
-                Enrollment {
-                    key,
-                    first_round: self.get_next_round_number(),
-                },
-            );
         }
-        self.check_feasible(&self.settings, self.model, &roster)?;
-        self.roster = Arc::new(roster);
-        Ok(())
+        self.check_feasible(&self.settings, self.model, &roster)
     }
 
-    fn rotate_key(&mut self, bank: BankId, key: PublicKey) -> Result<(), OperationError> {
-        check_new_key(bank.into(), key, &mut list_used_keys(&self.roster))?;
-        let roster = Arc::make_mut(&mut self.roster);
-        let enrollment = roster
-            .banks
-            .get_mut(&bank)
-            .ok_or(OperationError::NotEnrolled(bank))?;
-        roster
-            .exclusions
-            .revoked_keys
-            .insert(std::mem::replace(&mut enrollment.key, key));
-        Ok(())
+    fn check_enrolled(&self, bank: BankId) -> Result<(), OperationError> {
+        let enrollment = self.roster.banks.get(&bank);
+        enrollment
+            .map(drop)
+            .ok_or(OperationError::NotEnrolled(bank))
     }
 
-    fn revoke(
-        &mut self,
-        principal: Principal,
-        changes: &mut Changes,
-    ) -> Result<(), OperationError> {
-        if !self.cancel_succession(principal)
-            && principal.role == Role::Coordinator
-            && !self.has_majority_without(principal)
-        {
-            return Err(OperationError::NoMajorityLeft(principal));
-        }
-        if principal.role == Role::Bank {
-            self.check_capacity_without(BankId(principal.id))?;
-            return self.revoke_bank(BankId(principal.id), changes);
-        }
-        self.get_exclusions_mut()
-            .revoked_principals
-            .insert(principal);
-        if let Some(round) = &mut self.round {
-            for submission in round.ledger.get_stored().to_vec() {
-                round.ledger.remove_holder(submission, principal, changes);
-            }
-        }
-        Ok(())
-    }
-
-    /// Does the same as [`Self::operate`], by the rules of [`Command::OperateV2`](super::Command::OperateV2).
-    pub(super) fn operate_v2(
-        &mut self,
-        operator: Principal,
-        operation: Operation,
-        changes: &mut Changes,
-    ) -> Result<(), OperationError> {
-        match operation.find_revoked_bank() {
-            Some(bank) => match operation {
-                Operation::RotateKey(_, key) => {
-                    self.rotate_key(bank, key)?;
-                    self.refuse_revoked_bank(bank, changes);
-                    Ok(())
-                }
-                _ => self.revoke_bank(bank, changes),
-            },
-            _ => self.operate(operator, operation, changes),
-        }
-    }
-
-    fn revoke_bank(&mut self, bank: BankId, changes: &mut Changes) -> Result<(), OperationError> {
-        let roster = Arc::make_mut(&mut self.roster);
-        let enrollment = (roster.banks.remove(&bank)).ok_or(OperationError::NotEnrolled(bank))?;
-        roster.exclusions.revoked_keys.insert(enrollment.key);
-        self.refuse_revoked_bank(bank, changes);
-        Ok(())
-    }
-
-    fn refuse_revoked_bank(&mut self, bank: BankId, changes: &mut Changes) {
-        if let Some(round) = &mut self.round {
-            (round.ledger).refuse_bank(bank, &Refusal::RevokedBank { bank }, changes);
+    fn check_revocation(&self, principal: Principal) -> Result<(), OperationError> {
+        let is_needed = principal.role == Role::Coordinator
+            && !self.is_cancellable_newcomer(principal)
+            && !self.has_majority_without(principal);
+        match is_needed {
+            true => Err(OperationError::NoMajorityLeft(principal)),
+            false => Ok(()),
         }
     }
 
@@ -294,13 +267,25 @@ impl ClusterState {
     }
 }
 
-impl Operation {
-    /// Returns the bank whose key this operation revokes.
-    pub(super) fn find_revoked_bank(&self) -> Option<BankId> {
-        match *self {
-            Self::Revoke(principal) if principal.role == Role::Bank => Some(BankId(principal.id)),
-            Self::RotateKey(bank, _) => Some(bank),
-            _ => None,
+impl Round {
+    /// Applies what `order` means for the round in progress.
+    fn apply_order(&mut self, order: &Signed<Order>, rules: OrderRules, changes: &mut Changes) {
+        let revoked = match order.statement.operation {
+            Operation::Abort { ref reason, .. } => {
+                let (operator, reason) = (order.signer, reason.clone());
+                return self.abort(AbortReason::Operator { operator, reason }, changes);
+            }
+            Operation::RotateKey(bank, _) if rules >= OrderRules::V2 => bank.into(),
+            Operation::Revoke(principal) => principal,
+            Operation::RevokeNonMember(id) => id.into(),
+            _ => return,
+        };
+        if revoked.role == Role::Bank {
+            let bank = BankId(revoked.id);
+            return (self.ledger).refuse_bank(bank, &Refusal::RevokedBank { bank }, changes);
+        }
+        for submission in self.ledger.get_stored().to_vec() {
+            self.ledger.remove_holder(submission, revoked, changes);
         }
     }
 }
@@ -368,35 +353,5 @@ impl ClusterState {
     pub fn get_participant_floor(&self, round: u64) -> u32 {
         let charter = self.operator_chain.get_charter();
         charter.map_or(1, |charter| charter.get_floor(round))
-    }
-
-    pub(super) fn apply_order(&mut self, order: Arc<Signed<Order>>, changes: &mut Changes) {
-        self.apply_order_with(order, Self::operate, changes);
-    }
-
-    pub(super) fn apply_order_with(
-        &mut self,
-        order: Arc<Signed<Order>>,
-        operate: impl FnOnce(
-            &mut Self,
-            Principal,
-            Operation,
-            &mut Changes,
-        ) -> Result<(), OperationError>,
-        changes: &mut Changes,
-    ) {
-        let (operator, statement) = (order.signer, &order.statement);
-        if statement.previous != self.operator_chain.head
-            || self.find_operation(statement.id).is_some()
-        {
-            return;
-        }
-        let result = (self.get_authority().check_order(&order).map_err(Into::into))
-            .and_then(|()| operate(self, operator, statement.operation.clone(), changes));
-        let error = result.as_ref().err().map(ToString::to_string);
-        (self.operations).push(OperationRecord::new(&order, error).into());
-        if result.is_ok() {
-            self.operator_chain.push(order);
-        }
     }
 }

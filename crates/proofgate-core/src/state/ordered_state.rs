@@ -1,14 +1,11 @@
 //! What the operators' chain alone implies, whatever any log says.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeSet, sync::Arc};
 
-use super::{Authority, Exclusions, Operation, OperatorChain, Order};
+use super::{Authority, Operation, OperatorChain, Order, Roster, order_effects::OrderedValues};
 use crate::{
     BankId, CommitteeChain, Consortium, CoordinatorId, Member, ModelState, NodeRegistry, PublicKey,
-    Role, RoundSettings, Signed, Statement, Violation,
+    RoundSettings, Signed, Statement, Violation,
 };
 
 /// The result of an operators' chain. Only orders that took effect are in a chain, so each applies
@@ -17,13 +14,12 @@ use crate::{
 pub struct OrderedState {
     /// The verified orders, and the operators' keys.
     pub chain: OperatorChain,
-    /// The enrolled banks.
-    pub banks: BTreeMap<BankId, PublicKey>,
+    /// The enrolled banks, without their first rounds, and the exclusions that orders have made. Replaced coordinators
+    /// are not among those, and neither are the keys that version 1 revoked or the nodes that it drained, until an
+    /// order restates them.
+    pub roster: Roster,
     /// Every key that a bank has been given, revoked ones included.
     pub issued_keys: BTreeSet<(BankId, PublicKey)>,
-    /// The exclusions that orders have made. Replaced coordinators are not among them, and neither
-    /// are the keys that version 1 revoked or the nodes that it drained, until an order restates them.
-    pub exclusions: Exclusions,
     /// The key and the site of every node.
     pub registry: NodeRegistry,
     /// The settings of the next round.
@@ -56,9 +52,8 @@ impl OrderedState {
         let mut ids = BTreeSet::new();
         let mut ordered_state = Self {
             chain: OperatorChain::new(consortium),
-            banks: BTreeMap::new(),
+            roster: Roster::default(),
             issued_keys: BTreeSet::new(),
-            exclusions: Exclusions::default(),
             registry: consortium.coordinators.iter().collect(),
             settings: RoundSettings::create_initial(),
             initial_model: None,
@@ -81,7 +76,7 @@ impl OrderedState {
             if is_upgrade {
                 ordered_state.registry = derive_upgraded_registry(committees, orders);
             }
-            ordered_state.apply(order.statement.operation.clone(), committees);
+            ordered_state.apply(&order.statement.operation, committees);
             ordered_state.chain.push(order.clone());
             visit(&ordered_state);
         }
@@ -92,81 +87,42 @@ impl OrderedState {
     pub fn get_authority(&self) -> Authority<'_> {
         Authority {
             chain: &self.chain,
-            exclusions: &self.exclusions,
+            exclusions: &self.roster.exclusions,
             registry: &self.registry,
         }
     }
 
-    fn apply(&mut self, operation: Operation, committees: &CommitteeChain) {
-        let exclusions = &mut self.exclusions;
-        match operation {
-            Operation::LoadModel { state, dimension } => {
-                self.initial_model = Some((state, dimension))
-            }
-            Operation::Configure(settings) => self.settings = settings,
-            Operation::Enroll(banks) => {
-                self.issued_keys.extend(&banks);
-                self.banks.extend(banks)
-            }
-            Operation::RotateKey(bank, key) => {
-                self.issued_keys.insert((bank, key));
-                exclusions.revoked_keys.extend(self.banks.insert(bank, key))
-            }
-            Operation::Revoke(bank) if bank.role == Role::Bank => {
-                (exclusions.revoked_keys).extend(self.banks.remove(&BankId(bank.id)))
-            }
-            Operation::Revoke(principal) => _ = exclusions.revoked_principals.insert(principal),
+    fn apply(&mut self, operation: &Operation, committees: &CommitteeChain) {
+        match *operation {
             // The order is then from a log that the leader has forked.
-            Operation::RevokeNonMember(id) if committees.has_member(id) => {}
-            Operation::RevokeNonMember(id) => {
-                exclusions.revoked_principals.insert(id.into());
-                if self.succession.1.as_ref().is_some_and(|new| new.id == id) {
-                    self.succession = (None, None);
-                }
+            Operation::RevokeNonMember(id) if committees.has_member(id) => return,
+            Operation::RevokeNonMember(id)
+                if self.succession.1.as_ref().is_some_and(|new| new.id == id) =>
+            {
+                self.succession = (None, None)
             }
-            Operation::Drain(node) => _ = exclusions.drained_nodes.insert(node),
-            Operation::Undrain(node) => _ = exclusions.drained_nodes.remove(&node),
-            Operation::ReplaceCoordinator { old, new } => self.order_succession(Some(old), new),
-            Operation::AddCoordinator(new) => self.order_succession(None, new),
-            Operation::Evict(evicted) => {
-                // By the time of a repeated order, the site may be that of a replacement.
-                if self.chain.list_evicted().all(|earlier| earlier != evicted) {
-                    let site = self.registry.get_site(evicted.into());
-                    let grants = self.chain.grants.iter();
-                    let operators = grants.filter(|(_, it)| it.site.is_some() && it.site == site);
-                    (exclusions.revoked_principals).extend(operators.map(|(&it, _)| it));
-                    (exclusions.revoked_principals).extend(self.registry.list_site(evicted));
-                }
-                self.succession = (None, None);
+            Operation::ReplaceCoordinator { old, ref new } => {
+                self.succession = (Some(old), Some(new.clone()))
             }
-            Operation::Pause => self.round_limit = Some(0),
-            Operation::Resume { round_limit } => self.round_limit = round_limit,
-            Operation::Register(nodes) => self.registry.extend(nodes),
-            Operation::Upgrade(upgrade) => {
-                self.registry.extend(upgrade.nodes);
+            Operation::AddCoordinator(ref new) => self.succession = (None, Some(new.clone())),
+            Operation::Evict(_) => self.succession = (None, None),
+            Operation::Enroll(ref banks) => self.issued_keys.extend(banks),
+            Operation::RotateKey(bank, key) => _ = self.issued_keys.insert((bank, key)),
+            Operation::Upgrade(ref upgrade) => {
                 self.issued_keys.extend(&upgrade.banks);
-                self.banks = upgrade.banks.into_iter().collect();
-                exclusions.revoked_principals = upgrade.revoked_principals;
-                self.settings = upgrade.settings;
                 self.round_limit = None;
             }
-            Operation::RestateRevokedKeys(keys) => exclusions.revoked_keys.extend(keys),
-            Operation::Abort { .. }
-            | Operation::RecordRefusal { .. }
-            | Operation::ReplaceModel(_)
-            | Operation::SetCheckpoints(_)
-            | Operation::SetSizes(_)
-            | Operation::AddOperator(_)
-            | Operation::SetOperator(..)
-            | Operation::SetApprovalThreshold(_)
-            | Operation::WithdrawApproval(_) => {}
+            _ => {}
         }
-    }
-
-    fn order_succession(&mut self, old: Option<CoordinatorId>, new: Member) {
-        let registration = self.registry.derive_registration(&new, old);
-        self.registry.extend([(new.id.into(), registration)]);
-        self.succession = (old, Some(new));
+        let values = OrderedValues {
+            chain: &self.chain,
+            roster: &mut self.roster,
+            registry: &mut self.registry,
+            settings: &mut self.settings,
+            model: &mut self.initial_model,
+            round_limit: &mut self.round_limit,
+        };
+        values.apply_operation(operation, 0);
     }
 }
 

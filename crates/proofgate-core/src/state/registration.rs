@@ -1,6 +1,6 @@
-//! The operations that pin keys: those of nodes, of further operators and of an upgraded cluster.
+//! Checks the operations that pin keys: those of nodes, of further operators and of an upgraded cluster.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use ed25519_dalek::VerifyingKey;
 
@@ -8,18 +8,18 @@ use super::{
     AuthorityError, Operation, OperationError, cluster_state::ClusterState, upgrade::Upgrade,
 };
 use crate::{
-    ConsortiumError, CoordinatorId, Grant, Member, NodeRegistry, OperatorKey, OperatorRole,
-    Principal, PublicKey, Registration, Role, consortium::check_approval_threshold,
+    ConsortiumError, Grant, NodeRegistry, OperatorKey, OperatorRole, Principal, PublicKey,
+    Registration, Role, consortium::check_approval_threshold,
 };
 
 impl ClusterState {
-    pub(super) fn register_nodes(
-        &mut self,
-        nodes: Vec<(Principal, Registration)>,
+    pub(super) fn check_registrations(
+        &self,
+        nodes: &[(Principal, Registration)],
     ) -> Result<(), OperationError> {
         let mut registry = NodeRegistry::clone(&self.registry);
         let mut used_keys = registry.list_nodes().map(|(_, entry)| entry.key).collect();
-        for (node, registration) in nodes {
+        for &(node, registration) in nodes {
             if matches!(node.role, Role::Bank | Role::Operator) {
                 return Err(OperationError::NotANode(node));
             }
@@ -36,18 +36,7 @@ impl ClusterState {
             }
             registry.extend([(node, registration)]);
         }
-        self.registry = Arc::new(registry);
         Ok(())
-    }
-
-    /// Registers a coordinator that is about to join.
-    pub(super) fn register_member(
-        &mut self,
-        member: &Member,
-        predecessor: Option<CoordinatorId>,
-    ) -> Result<(), OperationError> {
-        let registration = self.registry.derive_registration(member, predecessor);
-        self.register_nodes(vec![(member.id.into(), registration)])
     }
 
     pub(super) fn check_new_operator(&self, operator: OperatorKey) -> Result<(), OperationError> {
@@ -107,19 +96,19 @@ impl ClusterState {
         }
     }
 
-    pub(super) fn upgrade_cluster(&mut self, upgrade: Upgrade) -> Result<(), OperationError> {
+    pub(super) fn check_upgrade(&self, upgrade: &Upgrade) -> Result<(), OperationError> {
         if self.operator_chain.get_charter().is_some() {
             return Err(OperationError::AlreadyUpgraded);
         }
         upgrade.charter.statement.validate()?;
-        let is_current = self.roster.list_keys().eq(upgrade.banks)
+        let is_current = self.roster.list_keys().eq(upgrade.banks.iter().copied())
             && self.roster.exclusions.revoked_principals == upgrade.revoked_principals
             && self.settings == upgrade.settings
             && self.get_next_round_number() <= upgrade.charter.statement.first_round;
         if !is_current {
             return Err(OperationError::StaleUpgrade);
         }
-        self.register_nodes(upgrade.nodes)
+        self.check_registrations(&upgrade.nodes)
     }
 }
 

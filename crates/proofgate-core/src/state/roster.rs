@@ -20,18 +20,8 @@ pub struct Roster {
 pub struct Enrollment {
     /// The key of its certificate and its signatures.
     pub key: PublicKey,
-    /// The first round that opened after its enrollment.
+    /// The first round that opened after its enrollment; 0 in a state that follows from the orders alone.
     pub first_round: u64,
-}
-
-impl Enrollment {
-    /// Returns the enrollment of a bank that may take part in every round from now on.
-    pub(super) fn from_key(key: PublicKey) -> Self {
-        Self {
-            key,
-            first_round: 0,
-        }
-    }
 }
 
 /// Revocations are permanent, so a node whose copy is stale never denies a valid member.

@@ -57,7 +57,7 @@ impl<'a> RoundOrders<'a> {
         let (settings, base, bank_count) = (
             &ordered_state.settings,
             announcement.base,
-            ordered_state.banks.len() as u32,
+            ordered_state.roster.banks.len() as u32,
         );
         let floor = charter.map_or(1, |charter| charter.get_floor(announcement.round));
         let model = (base, announcement.plan.dimension as u64);
@@ -76,7 +76,7 @@ impl<'a> RoundOrders<'a> {
         );
         let plan = settings.resolve_plan(model_round, bank_count, gain, model);
         let max_total_weight =
-            classes.compute_max_total_weight(ordered_state.banks.keys().copied());
+            classes.compute_max_total_weight(ordered_state.roster.banks.keys().copied());
         let checks = [
             ("bank_count", announcement.bank_count == max_total_weight),
             (
@@ -118,8 +118,8 @@ impl<'a> RoundOrders<'a> {
     pub fn is_enrolled(&self, bank: BankId, key: PublicKey) -> bool {
         let rotation = Operation::RotateKey(bank, key);
         let is_rotated = || (self.later.iter()).any(|order| order.statement.operation == rotation);
-        (self.ordered_state.banks.get(&bank))
-            .is_some_and(|&enrolled| enrolled == key || is_rotated())
+        (self.ordered_state.roster.banks.get(&bank))
+            .is_some_and(|enrolled| enrolled.key == key || is_rotated())
     }
 
     /// Returns whether `reason` for the abort of `round` names no operator, or has an order.

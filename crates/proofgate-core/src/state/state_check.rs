@@ -73,7 +73,9 @@ impl ClusterState {
     /// without an order, which only a coordinator that has the upgrade can know.
     fn check_exclusions(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
         let orders = self.operator_chain.get_orders();
-        let ordered = OrderedState::replay(consortium, &self.committees, orders)?.exclusions;
+        let ordered = OrderedState::replay(consortium, &self.committees, orders)?
+            .roster
+            .exclusions;
         let (found, known) = (&self.roster.exclusions, &own.roster.exclusions);
         let mut undrained = BTreeSet::new();
         for operation in self.list_later_operations(own) {
@@ -213,7 +215,7 @@ impl ClusterState {
                 round,
                 terms,
                 bank_keys: &ordered_state.issued_keys,
-                revoked_keys: &ordered_state.exclusions.revoked_keys,
+                revoked_keys: &ordered_state.roster.exclusions.revoked_keys,
                 is_archived: self.get_certificate(number).is_some(),
             };
             check.verify_ledger()?;
@@ -269,7 +271,7 @@ impl ClusterState {
                     settings: ordered_state.settings.clone(),
                     min_retained_rounds: ordered_state.settings.retained_rounds,
                     registry: registry.clone(),
-                    revoked_nodes: ordered_state.exclusions.revoked_principals.clone(),
+                    revoked_nodes: ordered_state.roster.exclusions.revoked_principals.clone(),
                 };
                 terms.insert(number, round_terms);
             }
@@ -298,7 +300,7 @@ impl ClusterState {
     }
 
     fn verify_administration(&self, ordered_state: &OrderedState) -> Result<(), StateError> {
-        let banks = ordered_state.banks.iter().map(|(&bank, &key)| (bank, key));
+        let banks = ordered_state.roster.list_keys();
         let mut first_rounds = self.roster.banks.values().map(|entry| entry.first_round);
         // An eviction may have dropped the round that was in progress at an enrollment.
         let is_due = first_rounds.all(|round| round <= self.certificates.len() as u64 + 2);
@@ -334,7 +336,7 @@ impl ClusterState {
             get_limit(self.round_limit) <= get_limit(ordered_state.round_limit),
         )?;
 
-        let (found, ordered) = (&self.roster.exclusions, &ordered_state.exclusions);
+        let (found, ordered) = (&self.roster.exclusions, &ordered_state.roster.exclusions);
         let has_left = |principal: &Principal| {
             let id = CoordinatorId(principal.id);
             principal.role == Role::Coordinator
@@ -346,7 +348,7 @@ impl ClusterState {
             .registry
             .list_nodes()
             .map(|(_, entry)| entry.key);
-        let used_keys: BTreeSet<_> = (ordered_state.banks.values().copied())
+        let used_keys: BTreeSet<_> = (ordered_state.roster.list_keys().map(|(_, key)| key))
             .chain(node_keys)
             .chain(ordered_state.chain.list_keys())
             .collect();
@@ -474,7 +476,7 @@ impl ClusterState {
         };
         require_support("participants", attempts.all(is_admitted))?;
         let is_listed = self.roster.banks.iter().all(|(bank, enrollment)| {
-            enrollment.first_round > number || orders.ordered_state.banks.contains_key(bank)
+            enrollment.first_round > number || orders.ordered_state.roster.banks.contains_key(bank)
         });
         require_support("roster", is_listed)?;
         if let Some(certificate) = &round.certificate {

@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use super::{OperationError, cluster_state::ClusterState, command::Readiness};
+use super::{Operation, OperationError, cluster_state::ClusterState, command::Readiness};
 use crate::{Committee, CoordinatorId, Endorsed, Member, Principal, Signed};
 
 impl ClusterState {
@@ -55,11 +55,11 @@ impl ClusterState {
         }
     }
 
-    /// Orders that `new` joins the committee, instead of `old` if that is given.
-    pub(super) fn order_succession(
-        &mut self,
+    /// Checks that `new` can join the committee, instead of `old` if that is given.
+    pub(super) fn check_succession(
+        &self,
         old: Option<CoordinatorId>,
-        new: Member,
+        new: &Member,
     ) -> Result<(), OperationError> {
         if self.next_members.is_some() || self.next_committee.is_some() {
             return Err(OperationError::CommitteeChanging);
@@ -67,19 +67,40 @@ impl ClusterState {
         if self.roster.is_revoked(new.id.into()) || self.committees.has_member(new.id) {
             return Err(OperationError::CoordinatorIdUsed(new.id));
         }
-        let mut committee = self.committees.get_latest().clone();
-        match old {
-            Some(old) => {
-                let replaced = committee.members.iter_mut().find(|member| member.id == old);
-                *replaced.ok_or(OperationError::NotAMember(old))? = new.clone();
-            }
-            None => committee.members.push(new.clone()),
+        let latest = self.committees.get_latest();
+        if let Some(old) = old.filter(|&old| latest.find_member(old).is_none()) {
+            return Err(OperationError::NotAMember(old));
         }
-        committee.validate()?;
-        self.register_member(&new, old)?;
-        self.next_members = Some(committee.members);
-        self.awaited_newcomer = Some(new.id);
-        Ok(())
+        let members = self.list_next_members(old, new);
+        (Committee {
+            members,
+            ..latest.clone()
+        })
+        .validate()?;
+        self.check_registrations(&[(new.id.into(), self.registry.derive_registration(new, old))])
+    }
+
+    fn list_next_members(&self, old: Option<CoordinatorId>, new: &Member) -> Vec<Member> {
+        let members = self.committees.get_latest().members.iter();
+        let members = members.map(|member| if Some(member.id) == old { new } else { member });
+        members
+            .chain(old.is_none().then_some(new))
+            .cloned()
+            .collect()
+    }
+
+    /// Starts or cancels the change of the committee that `operation`, which has passed its checks, orders.
+    pub(super) fn update_succession(&mut self, operation: &Operation) {
+        let start = |old, new: &Member| (Some(self.list_next_members(old, new)), Some(new.id));
+        (self.next_members, self.awaited_newcomer) = match *operation {
+            Operation::ReplaceCoordinator { old, ref new } => start(Some(old), new),
+            Operation::AddCoordinator(ref new) => start(None, new),
+            Operation::Revoke(revoked) if self.is_cancellable_newcomer(revoked) => (None, None),
+            Operation::RevokeNonMember(id) if self.is_cancellable_newcomer(id.into()) => {
+                (None, None)
+            }
+            _ => return,
+        };
     }
 
     /// Applies a report whose signature is valid.
@@ -112,17 +133,9 @@ impl ClusterState {
             || proposed.any(|next| next.statement.find_member(id).is_some())
     }
 
-    /// Drops the pending change if `revoked` is its newcomer and the signers have not seen it.
-    /// Returns whether it did.
-    pub(super) fn cancel_succession(&mut self, revoked: Principal) -> bool {
-        let is_cancelled = self.next_members.is_some()
-            && self
-                .list_newcomers()
-                .any(|member| revoked == member.id.into());
-        if is_cancelled {
-            (self.next_members, self.awaited_newcomer) = (None, None);
-        }
-        is_cancelled
+    /// Returns whether `node` is the newcomer of a pending change that the signers have not seen.
+    pub(super) fn is_cancellable_newcomer(&self, node: Principal) -> bool {
+        self.next_members.is_some() && self.list_newcomers().any(|member| node == member.id.into())
     }
 
     /// Proposes the next committee to the signers, and installs it once a majority has signed it.

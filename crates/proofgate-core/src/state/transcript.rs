@@ -13,8 +13,8 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::{
-    AttemptStatus, Batch, ClusterState, Enrollment, Ledger, Operation, OperationRecord, Order,
-    OrderedState, Phase, Roster, Round, ledger::find_attempt_mut,
+    AttemptStatus, Batch, ClusterState, Ledger, Operation, OperationRecord, Order, OrderedState,
+    Phase, Round, ledger::find_attempt_mut,
 };
 use crate::{
     Acceptance, AcceptanceBatch, AcceptanceTree, Announcement, BankSigned, Certificate, Committee,
@@ -99,15 +99,11 @@ impl ClusterState {
         let changes = changes.sorted_by_key(|change| change.statement.version);
         let committees = CommitteeChain::new(consortium).with_changes(changes.as_slice());
         let (ordered_state, settings_by_head) = select_chain(consortium, &committees, transcripts);
-        let enroll = |(&bank, &key)| (bank, Enrollment::from_key(key));
         let orders = ordered_state.chain.get_orders().iter();
         let mut state = Self {
             certificates: link_certificates(&committees, transcripts),
             committees,
-            roster: Arc::new(Roster {
-                banks: ordered_state.banks.iter().map(enroll).collect(),
-                exclusions: ordered_state.exclusions,
-            }),
+            roster: Arc::new(ordered_state.roster),
             registry: Arc::new(ordered_state.registry),
             operations: Vec::from_iter(
                 orders.map(|order| OperationRecord::new(order, None).into()),
@@ -287,7 +283,7 @@ fn select_chain(
                 (settings.entry(head)).or_insert_with(|| {
                     (
                         ordered_state.settings.clone(),
-                        ordered_state.banks.len() as u32,
+                        ordered_state.roster.banks.len() as u32,
                     )
                 });
             }

@@ -277,7 +277,7 @@ impl Verifier<'_> {
         );
 
         let roster: Roster = directory.read_json(ROSTER_FILE)?;
-        let (found, signed) = (&roster.exclusions, &ordered.exclusions);
+        let (found, signed) = (&roster.exclusions, &ordered.roster.exclusions);
         let has_left = |principal: &Principal| {
             let id = CoordinatorId(principal.id);
             principal.role == Role::Coordinator
@@ -287,7 +287,7 @@ impl Verifier<'_> {
         // Version 1 has revoked keys and drained nodes without an order.
         let has_unsigned_past = self.consortium.get_founding_charter().is_none();
         ensure!(
-            roster.list_keys().eq(ordered.banks.clone())
+            roster.list_keys().eq(ordered.roster.list_keys())
                 && roster
                     .list_keys()
                     .all(|(_, key)| !found.revoked_keys.contains(&key))
@@ -337,7 +337,11 @@ impl Verifier<'_> {
         let (signer, manifest) = (signed.signer, &signed.statement);
         let is_signed = ordered.is_some_and(|ordered| {
             ordered.chain.verify(signed).is_ok()
-                && !ordered.exclusions.revoked_principals.contains(&signer)
+                && !ordered
+                    .roster
+                    .exclusions
+                    .revoked_principals
+                    .contains(&signer)
         });
         ensure!(
             is_signed && manifest.index == self.index.compute_digest(),
