@@ -52,6 +52,7 @@ define_rpcs! {
     CheckMaskClaims -> Signed<ClaimChecks>, [Coordinator, Ingest], 32 * MIB, MAX_STATEMENT_BYTES;
     SignLogged -> Vec<(Subject, Signature)>, [Coordinator], MIB, 64 * MIB;
     AttestSuccessor -> Signed<Attestation>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    RewriteOrderRecord -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitSealSignature -> Signed<Seal>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitCertificateSignature -> Signed<Certificate>, [Coordinator], SMALL_MESSAGE_BYTES, MIB;
     HasSignedModel -> bool, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -330,6 +331,10 @@ pub struct SignLogged {
 /// Asks a member of the proposed committee for its attestation, once it has applied the log up to this index.
 #[derive(Clone, Copy, Debug)]
 pub struct AttestSuccessor(pub u64);
+
+/// Has a coordinator write its order record again, which shows that it can record a further order.
+#[derive(Clone, Copy, Debug)]
+pub struct RewriteOrderRecord;
 
 /// Waits briefly for a coordinator's signature on the seal of this round.
 #[derive(Clone, Copy, Debug)]

@@ -3,6 +3,7 @@
 
 mod access;
 mod attestations;
+mod availability;
 mod bank_api;
 mod blob_files;
 mod blobs;

@@ -1,9 +1,9 @@
 //! The operator's RPCs.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use proofgate_core::{
-    BankSizes, Charter, CoordinatorId, Digest, MIN_VERDICT_SITES, Signed, Violation,
+    BankSizes, Charter, CoordinatorId, Digest, Signed, Violation,
     state::{Command, Operation, OperationError, Order},
     timeouts::{HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT},
 };
@@ -16,7 +16,7 @@ use proofgate_proto::{
     status::{BankOutcome, ClusterStatus, RoundDetail},
 };
 use proofgate_transport::{Peer, Router, Status};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::{
     blobs::BlobStore,
@@ -29,7 +29,6 @@ use crate::{
     monitor::ClusterSource,
     node::{Node, run_blocking},
     raft::{AppliedState, Replica},
-    view::View,
 };
 
 pub(super) struct OperatorApi {
@@ -256,24 +255,6 @@ async fn get_administration(
     Ok(administration)
 }
 
-/// Why an action would stop the cluster.
-#[derive(Debug, thiserror::Error)]
-enum AvailabilityError {
-    #[error("a model is loaded with the LoadModel RPC, which stores its bytes")]
-    ModelWithoutBytes,
-    #[error(transparent)]
-    Range(#[from] proofgate_core::RangeError),
-    #[error(
-        "cannot {action}: {remaining_count} {kind} would be up, and {required_count} are needed"
-    )]
-    TooFewNodes {
-        action: String,
-        kind: &'static str,
-        remaining_count: usize,
-        required_count: usize,
-    },
-}
-
 impl OperatorApi {
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         (self.proposals.add_routes(router))
@@ -316,88 +297,5 @@ impl OperatorApi {
                 .to_string(),
         };
         Some(OrderOutcome::Refused(cause))
-    }
-
-    /// Refuses an action that would stop the cluster, given the nodes that are up now.
-    async fn check_availability(&self, operation: &Operation) -> Result<(), AvailabilityError> {
-        use Operation::{Drain, ReplaceCoordinator, Revoke};
-        let (connection, start) = (&self.leader_connection, Instant::now());
-        if !matches!(operation, Drain(_) | ReplaceCoordinator { .. } | Revoke(_)) {
-            return self.check_against_view(operation, &connection.get_state().view);
-        }
-        loop {
-            // A refused order goes to a second coordinator, which must not accept it on an older view.
-            let now = Some(Instant::now());
-            (connection.wait_for_state(|state| state.received_at >= now)).await;
-            let received = connection.get_state();
-            let result = self.check_against_view(operation, &received.view);
-            // A new leader has not yet heard from every node that is up.
-            let leader_uptime = Duration::from_millis(received.view.leader_uptime_ms);
-            if result.is_ok() || leader_uptime.max(start.elapsed()) >= NODE_LOST_TIMEOUT {
-                return result;
-            }
-            sleep(HEARTBEAT_INTERVAL).await;
-        }
-    }
-
-    fn check_against_view(
-        &self,
-        operation: &Operation,
-        view: &View,
-    ) -> Result<(), AvailabilityError> {
-        let count_voters_without = |leaver| {
-            let members = view.coordinators.iter().map(|member| member.principal);
-            members
-                .filter(|&node| node != leaver && view.is_voting(node) && view.can_sign(node))
-                .count()
-        };
-        let majority = proofgate_core::Committee::compute_majority(view.coordinators.len());
-        let (remaining_count, required_count, kind) = match *operation {
-            Operation::LoadModel { .. } | Operation::ReplaceModel(_) => {
-                return Err(AvailabilityError::ModelWithoutBytes);
-            }
-            Operation::Configure(ref settings) => {
-                return Ok(settings.check_verdict_quorum(majority)?);
-            }
-            Operation::ReplaceCoordinator { old, .. } => (
-                count_voters_without(old.into()),
-                majority,
-                "voting coordinators",
-            ),
-            Operation::Revoke(node)
-                if view
-                    .coordinators
-                    .iter()
-                    .any(|member| member.principal == node) =>
-            {
-                (count_voters_without(node), majority, "voting coordinators")
-            }
-            Operation::Drain(node) if view.find_ingest(node).is_some() => {
-                let others = view.list_available_ingest();
-                let others = others
-                    .map(|it| it.endpoint.principal)
-                    .filter(|&it| it != node);
-                match (others.clone().count(), view.get_copy_count()) {
-                    (count, copy_count) if count < copy_count => {
-                        (count, copy_count, "ingest roles")
-                    }
-                    _ => (
-                        view.registry.count_sites(others),
-                        MIN_VERDICT_SITES,
-                        "sites with an ingest role",
-                    ),
-                }
-            }
-            _ => return Ok(()),
-        };
-        if remaining_count < required_count {
-            return Err(AvailabilityError::TooFewNodes {
-                action: operation.to_string(),
-                kind,
-                remaining_count,
-                required_count,
-            });
-        }
-        Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! The file of the signer's [`OrderRecord`], in the identity directory.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -18,6 +19,8 @@ use crate::{
 
 pub(super) const ORDER_FILE_NAME: &str = "order-record";
 const FORMAT_VERSION: u8 = 1;
+/// More than an order that removes a coordinator adds to the record, with its approvals.
+const ORDER_RESERVE_BYTES: usize = 64 << 10;
 
 pub(super) struct OrderFile {
     path: PathBuf,
@@ -70,6 +73,16 @@ impl OrderFile {
 
     pub fn is_stored(&self, record: &Arc<OrderRecord>) -> bool {
         (self.stored.lock().as_ref()).is_some_and(|stored| Arc::ptr_eq(stored, record))
+    }
+
+    /// Writes the stored record again, while a temporary file takes the space of a further order. The caller runs one
+    /// write at a time.
+    pub fn rewrite_record(&self) -> io::Result<()> {
+        failpoint::check_disk_space("order_record_write")?;
+        let mut reserve = tempfile::tempfile_in(self.path.with_file_name("."))?;
+        reserve.write_all(&[1; ORDER_RESERVE_BYTES])?;
+        reserve.sync_data()?;
+        (self.get_stored()).map_or(Ok(()), |record| write_record(&self.path, &record))
     }
 
     /// Replaces the file by `record`. The caller runs one write at a time.

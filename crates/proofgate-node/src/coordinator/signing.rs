@@ -35,7 +35,7 @@ use crate::{
     files::write_durably,
     node::{Node, run_blocking, to_retry},
     raft::{AppliedState, Replica},
-    rpc::SignLogged,
+    rpc::{RewriteOrderRecord, SignLogged},
 };
 
 const KEY_FILE_NAME: &str = "wrapping.key";
@@ -335,6 +335,21 @@ impl LocalSigner {
         (run_blocking(sync).await).map_err(|error| self.report_write_error(ORDER_FILE_NAME, error))
     }
 
+    async fn rewrite_order_record(
+        self: Arc<Self>,
+        _: Peer,
+        _: RewriteOrderRecord,
+    ) -> Result<(), Status> {
+        let stored = self.stored.clone();
+        let turn = stored.write_turn.clone().lock_owned().await;
+        let rewrite = move || {
+            let _turn = turn;
+            stored.order_file.rewrite_record()
+        };
+        (run_blocking(rewrite).await)
+            .map_err(|error| self.report_write_error(ORDER_FILE_NAME, error))
+    }
+
     fn report_write_error(&self, file_name: &str, error: io::Error) -> Status {
         let message = format!("cannot write {file_name}: {error}");
         self.node.monitor.report_record_error(message.clone());
@@ -359,6 +374,7 @@ impl LocalSigner {
 
     pub fn add_routes(&self, router: Router) -> Router {
         router
+            .route(&Arc::new(self.clone()), Self::rewrite_order_record)
             .route(
                 &Arc::new(self.clone()),
                 |signer: Arc<Self>, peer: Peer, request| async move {

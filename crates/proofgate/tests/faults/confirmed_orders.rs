@@ -152,8 +152,7 @@ async fn coordinator_that_cannot_write_its_order_record_counts_as_no_signer() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: the revocation leaves no majority of signers")]
-async fn known_issue_first_order_that_a_member_cannot_record_revokes_another_member() {
+async fn no_member_is_removed_by_the_first_order_that_a_needed_one_cannot_record() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
     cluster.run_round().await;
     let members = cluster.list_leader_first().await;
@@ -161,14 +160,28 @@ async fn known_issue_first_order_that_a_member_cannot_record_revokes_another_mem
         cluster.wait_until_caught_up(member).await;
     }
     cluster.arm_failpoint(members[1], "order_record_write", "fail");
-    let revocation = cluster.operator.operate(Operation::Revoke(members[2]));
-    let is_refused = tokio::select! {
-        Err(error) = revocation => error.to_string().contains("voting coordinators would be up"),
-        // Only an order that has taken effect is recorded.
-        _ = cluster.wait_for_failpoint(members[1], "order_record_write") => false,
+    let revocation = Operation::Revoke(members[2]);
+    // If the order takes effect, no majority confirms it, and the command waits.
+    let is_applied = async || {
+        let roster = cluster.operator.get_ordered_state().await.unwrap().roster;
+        roster.is_revoked(members[2])
+    };
+    let wait_until_applied = async {
+        while !is_applied().await {
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    let error = tokio::select! {
+        result = cluster.operator.operate(revocation.clone()) => result.unwrap_err().to_string(),
+        () = wait_until_applied => panic!("the revocation leaves no majority of signers"),
     };
     assert!(
-        is_refused,
-        "known issue: the revocation leaves no majority of signers"
+        error.contains("2 voting coordinators would be up"),
+        "{error}"
     );
+    cluster.run_round().await;
+    cluster.disarm_failpoint(members[1], "order_record_write");
+    (cluster.wait_for_status(members[1], "the recovery", |status| status.is_ready)).await;
+    cluster.operate(revocation).await;
+    cluster.run_round().await;
 }
