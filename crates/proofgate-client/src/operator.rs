@@ -9,7 +9,7 @@ mod status;
 
 use proofgate_core::{
     Charter, CoordinatorId, Digest, Endorsed, OperatorKey, Principal, Registration, Role,
-    RoundSettings, Signed,
+    RoundSettings, Signed, Statement,
     state::{Operation, OrderedState, Upgrade},
 };
 use proofgate_model::{Model, OptimizerState, RULES_VERSION};
@@ -42,6 +42,13 @@ impl Operator {
     /// Returns the session, which reads rounds, certificates, models and audit bundles.
     pub fn get_session(&self) -> &Session {
         &self.0
+    }
+
+    /// Signs `statement` with this operator's key, which may be in a token.
+    pub fn sign_statement<T: Statement>(&self, statement: T) -> Result<Signed<T>, Error> {
+        let identity = self.0.get_identity();
+        Signed::try_sign(statement, identity.get_principal(), &identity.get_signer())
+            .map_err(|error| Error::OperationRefused(error.to_string()))
     }
 
     /// Signs `operation` and applies it exactly once, however often it is retried.

@@ -55,7 +55,7 @@ pub use refusal::{Outcome, Refusal, RefusalNotice};
 pub use registry::{NodeRegistry, Registration};
 pub use round_id::{LatestRounds, RoundId};
 pub use settings::{MIN_VERDICT_SITES, RangeError, RoundSettings};
-pub use signed::{BankSigned, Endorsed, SignatureError, Signed, Statement};
+pub use signed::{BankSigned, Endorsed, SignatureError, Signed, SigningError, Statement};
 pub use statements::{
     AbortReason, Announcement, BlobRef, Certificate, ModelState, Publication, Replacement,
     RoundResult, derive_parameters, list_segment_bounds,

@@ -68,6 +68,11 @@ pub enum SignatureError {
     CommitteeOutOfOrder(u32),
 }
 
+/// The key of this principal has not signed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the token with the key of {0} cannot sign")]
+pub struct SigningError(pub Principal);
+
 fn verify_signature<T: Statement>(
     digest: Digest,
     key: PublicKey,
@@ -115,6 +120,20 @@ impl<T: Statement> Signed<T> {
             statement,
             signer,
         }
+    }
+
+    /// Does the same with a key that can fail, such as one in a hardware security module.
+    pub fn try_sign(
+        statement: T,
+        signer: Principal,
+        key: &(impl Signer<Signature> + ?Sized),
+    ) -> Result<Self, SigningError> {
+        let signature = key.try_sign(&statement.compute_digest().0);
+        Ok(Self {
+            signature: signature.map_err(|_| SigningError(signer))?,
+            statement,
+            signer,
+        })
     }
 
     /// Checks the signature against `key`, which the caller knows to be that of `self.signer`.

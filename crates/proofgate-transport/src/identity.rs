@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use ed25519_dalek::SigningKey;
+use ed25519_dalek::{Signature, Signer, SigningKey};
 use parking_lot::Mutex;
 use proofgate_core::{Principal, PublicKey};
 use rustls::{
@@ -24,8 +24,8 @@ use crate::{
     connection_failure::NodeVerifier,
     pki::{
         CA_CERTIFICATE_FILE, CERTIFICATE_FILE, ExpiringPeers, Expiry, KEY_FILE, PemKind, PkiError,
-        decode_certificates,
-        files::{encode_key, read_key, replace_text},
+        PrivateKey, decode_certificates,
+        files::{read_key, replace_text},
         inspect_certificate, parse_certificate, parse_x509, read_certificates, read_pem,
         trust::{PROVIDER, TrustPeriod, TrustRoots, Verifier, build_verifier},
     },
@@ -46,7 +46,7 @@ pub struct Identity(Arc<Inner>);
 struct Inner {
     directory: PathBuf,
     peer: Peer,
-    signing_key: SigningKey,
+    signing_key: PrivateKey,
     /// The credentials, and the contents of the files from which they were built.
     current: Mutex<(Credentials, CertificateFiles)>,
     /// When an open connection last had the files read.
@@ -164,9 +164,21 @@ impl Identity {
         self.0.peer.public_key
     }
 
-    /// Returns the Ed25519 private key.
+    /// Returns the Ed25519 private key of a bank or a node.
+    ///
+    /// # Panics
+    ///
+    /// If the key is in a token, which only that of an operator can be. Operators use [`Self::get_signer`].
     pub fn get_signing_key(&self) -> &SigningKey {
-        &self.0.signing_key
+        match &self.0.signing_key {
+            PrivateKey::File(key) => key,
+            PrivateKey::Token(_) => panic!("the key of {} is in a token", self.get_principal()),
+        }
+    }
+
+    /// Returns what signs with the private key, in a file or in a token.
+    pub fn get_signer(&self) -> impl Signer<Signature> + Send + Sync + use<> {
+        self.0.signing_key.clone()
     }
 
     /// Returns when the certificates that a new connection would use stop working.
@@ -235,7 +247,7 @@ impl Identity {
         let files = CertificateFiles::read(&self.0.directory)?;
         let mut current = self.0.current.lock();
         if files != current.1 {
-            let credentials = files.build_verified_credentials(self.get_signing_key())?;
+            let credentials = files.build_verified_credentials(&self.0.signing_key)?;
             PkiError::check_principal(self.get_principal(), credentials.peer.principal)?;
             *current = (credentials, files);
         }
@@ -246,7 +258,7 @@ impl Identity {
     fn remove_expired_authorities(&self, now: SystemTime) -> Result<(), PkiError> {
         let (credentials, files) = &mut *self.0.current.lock();
         if !credentials.trust_period.contains(&now) {
-            *credentials = files.build_credentials(self.get_signing_key(), now)?;
+            *credentials = files.build_credentials(&self.0.signing_key, now)?;
         }
         Ok(())
     }
@@ -279,7 +291,7 @@ impl CertificateFiles {
     /// Fails unless peers with the same `ca.crt` would accept the certificate now.
     fn build_verified_credentials(
         &self,
-        signing_key: &SigningKey,
+        signing_key: &PrivateKey,
     ) -> Result<Credentials, PkiError> {
         let now = SystemTime::now();
         let credentials = self.build_credentials(signing_key, now)?;
@@ -299,12 +311,12 @@ impl CertificateFiles {
     /// There is no verifier if every authority has expired. The credentials then accept no peer.
     fn build_credentials(
         &self,
-        signing_key: &SigningKey,
+        signing_key: &PrivateKey,
         now: SystemTime,
     ) -> Result<Credentials, PkiError> {
         let chain = decode_certificates(&self.certificate)?;
         let peer = parse_certificate(&chain[0])?;
-        if peer.public_key.0 != signing_key.verifying_key().to_bytes() {
+        if peer.public_key.0 != signing_key.get_public_key().to_bytes() {
             return Err(PkiError::KeyMismatch(KEY_FILE));
         }
         let name_file = |error: PkiError| error.name_file(Path::new(CA_CERTIFICATE_FILE));
@@ -315,7 +327,8 @@ impl CertificateFiles {
             Expiry::from_chain(&chain, &authorities)?,
         );
         let verifier = build_verifier(roots.clone());
-        let key = CertifiedKey::from_der(chain, encode_key(signing_key).into(), &PROVIDER)?;
+        signing_key.check_owner(peer.principal)?;
+        let key = CertifiedKey::new(chain, signing_key.to_tls_key(&PROVIDER)?);
         let resolver = Arc::new(SingleCertAndKey::from(key));
 
         // Without resumption, every connection proves a currently valid certificate.

@@ -16,7 +16,11 @@ use proofgate_transport::pki::{
     Authority, CA_CERTIFICATE_FILE, EXPIRY_WARNING_PERIOD, PemKind, read_pem,
 };
 
-use crate::{files::write_file, identity::expand_directory, output::print_line};
+use crate::{
+    files::write_file,
+    identity::{KeyOption, expand_directory},
+    output::print_line,
+};
 
 const DEFAULT_VALIDITY: &str = "365d";
 
@@ -27,6 +31,8 @@ pub enum AuthorityCommand {
         /// The directory of the authority
         #[arg(long, value_name = "DIRECTORY")]
         authority: PathBuf,
+        #[command(flatten)]
+        key: KeyOption,
     },
     /// Issue certificates for signing requests; one invalid request refuses all
     Sign(SignOptions),
@@ -63,8 +69,8 @@ fn build_role_parser() -> impl TypedValueParser<Value = Role> {
 impl AuthorityCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Create { authority } => {
-                Authority::create(&authority)?;
+            Self::Create { authority, key } => {
+                Authority::create_with_key(&authority, key.uri.as_deref())?;
                 print_line(format_args!(
                     "created {}",
                     authority.join(CA_CERTIFICATE_FILE).display()

@@ -76,11 +76,7 @@ pub async fn export_cluster(
             files: hashes,
             omissions: omissions.clone(),
         };
-        let signed = Signed::sign(
-            manifest,
-            identity.get_principal(),
-            identity.get_signing_key(),
-        );
+        let signed = operator.sign_statement(manifest)?;
         (index.format_version, index.manifest) = (FORMAT_VERSION, Some(signed));
     }
     directory.commit_index(&index)?;

@@ -26,6 +26,32 @@ pub struct IdentityOption {
 }
 
 #[derive(Args)]
+pub struct KeyOption {
+    /// Keep an operator's or the authority's key in a PKCS#11 token, such as
+    /// 'pkcs11:token=NAME;object=LABEL?module-path=LIBRARY'. It is generated there unless it exists. The PIN is read from
+    /// PROOFGATE_PKCS11_PIN, or from the URI's pin-source
+    #[arg(long = "key", value_name = "URI")]
+    pub uri: Option<String>,
+}
+
+impl KeyOption {
+    /// Makes the key file in `directory` name the key of `--key`, if that is given.
+    pub fn link_identity_key(
+        &self,
+        directory: &Path,
+        principal: Principal,
+    ) -> Result<(), pki::PkiError> {
+        match &self.uri {
+            None => Ok(()),
+            Some(_) if principal.role != Role::Operator => {
+                Err(pki::PkiError::TokenNotSupported(principal))
+            }
+            Some(uri) => pki::link_token_key(&directory.join(pki::KEY_FILE), uri),
+        }
+    }
+}
+
+#[derive(Args)]
 pub struct IdentityOptions {
     #[command(subcommand)]
     command: IdentityCommand,
@@ -42,6 +68,8 @@ enum IdentityCommand {
         /// A further DNS name or IP address for the certificate; repeatable
         #[arg(long = "name", value_name = "NAME")]
         names: Vec<String>,
+        #[command(flatten)]
+        key: KeyOption,
     },
     /// Check and install a certificate. A running process uses it from its next connection on
     Install {
@@ -65,7 +93,12 @@ impl IdentityOptions {
     pub fn run(self) -> anyhow::Result<()> {
         let directory = &self.identity.identity_directory;
         match self.command {
-            IdentityCommand::Request { principal, names } => {
+            IdentityCommand::Request {
+                principal,
+                names,
+                key,
+            } => {
+                key.link_identity_key(directory, principal)?;
                 print_line(pki::create_request(directory, principal, &names)?.trim_end())
             }
             IdentityCommand::Install {

@@ -19,7 +19,7 @@ use crate::{
     authority::SignOptions,
     consortium::{ApprovalOptions, FloorOption, to_operator_key},
     files::{read_bytes, write_file},
-    identity::{describe_coordinator, list_visible_entries, parse_port},
+    identity::{KeyOption, describe_coordinator, list_visible_entries, parse_port},
     output::print_line,
 };
 
@@ -35,6 +35,8 @@ pub enum SetupCommand {
         /// The host:port at which others reach a coordinator or an ingest node
         #[arg(long)]
         address: Option<String>,
+        #[command(flatten)]
+        key: KeyOption,
     },
     /// On the authority's machine: sign all requests, and assemble the consortium.toml of a new cluster
     Issue(IssueOptions),
@@ -66,7 +68,11 @@ pub struct IssueOptions {
 impl SetupCommand {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Request { principal, address } => create_request(principal, address),
+            Self::Request {
+                principal,
+                address,
+                key,
+            } => create_request(principal, address, &key),
             Self::Issue(options) => options.issue_certificates(),
             Self::Install {
                 principal,
@@ -110,9 +116,14 @@ fn create_config(
     Ok(Some(config))
 }
 
-fn create_request(principal: Principal, address: Option<String>) -> anyhow::Result<()> {
+fn create_request(
+    principal: Principal,
+    address: Option<String>,
+    key: &KeyOption,
+) -> anyhow::Result<()> {
     let config = create_config(principal, address.as_deref())?;
     let directory = Path::new(IDENTITY_DIRECTORY);
+    key.link_identity_key(directory, principal)?;
     let request = pki::create_request(directory, principal, &[])?;
     let mut names = format!("{principal}.csr");
     write_file(Path::new(&names), &request)?;

@@ -7,7 +7,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
-    CoordinatorId, Digest, OperatorRole, Signed,
+    CoordinatorId, Digest, OperatorRole,
     state::{AuthorityError, ClusterState, Operation, SignedProposal},
 };
 use proofgate_model::{Model, OptimizerState};
@@ -110,12 +110,11 @@ impl Operator {
 
     /// Adds this key's approval to `proposal`. It opens no connection.
     pub fn sign_proposal(&self, proposal: &mut SignedProposal) -> Result<(), Error> {
-        let (statement, identity) = (proposal.approvals.proposal.clone(), self.0.get_identity());
+        let statement = proposal.approvals.proposal.clone();
         if !proposal.is_consistent() || statement.cluster_id != self.0.0.consortium.cluster_id {
             return Err(AuthorityError::InvalidProposal.into());
         }
-        let (admin, key) = (identity.get_principal(), identity.get_signing_key());
-        proposal.add_approval(Signed::sign(statement, admin, key));
+        proposal.add_approval(self.sign_statement(statement)?);
         Ok(())
     }
 

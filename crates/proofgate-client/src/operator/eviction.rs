@@ -65,7 +65,7 @@ impl Operator {
         let identity = self.0.get_identity();
         let keys = DriverKeys {
             operator: identity.get_principal(),
-            signing_key: identity.get_signing_key().clone(),
+            signing_key: Box::new(identity.get_signer()),
             unix_time_s: get_unix_time_s(),
             nonce: rand::random(),
         };

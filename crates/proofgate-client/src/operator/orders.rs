@@ -277,9 +277,7 @@ impl Operator {
             approvals: attempts.approvals.clone(),
             operation,
         };
-        let identity = self.0.get_identity();
-        let order = Signed::sign(order, identity.get_principal(), identity.get_signing_key());
-        attempts.signed.push(Arc::new(order));
+        attempts.signed.push(Arc::new(self.sign_statement(order)?));
         Ok(attempts.signed[attempts.signed.len() - 1].clone())
     }
 

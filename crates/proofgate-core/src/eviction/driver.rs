@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use ed25519_dalek::SigningKey;
+use ed25519_dalek::{Signature, Signer};
 use itertools::Itertools;
 
 use super::{EvictionError, MemberState, Request, Response};
 use crate::{
     AbortReason, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest,
-    Endorsed, Member, Principal, Signed, Statement, encoding,
+    Endorsed, Member, Principal, Signed, SigningError, Statement, encoding,
     signer::{Eviction, Report, Resolution, SealProgress, Settlement, Tally},
     state::{
         Approvals, ClusterState, Operation, OperationError, Order, ReceiptBatch, Restart,
@@ -23,7 +23,7 @@ pub struct DriverKeys {
     /// The operator.
     pub operator: Principal,
     /// Its key.
-    pub signing_key: SigningKey,
+    pub signing_key: Box<dyn Signer<Signature> + Send + Sync>,
     /// Its clock, in seconds since 1970.
     pub unix_time_s: u64,
     /// A random number.
@@ -187,7 +187,7 @@ impl Driver {
         }
         match std::mem::replace(&mut self.phase, Phase::Start) {
             Phase::Start | Phase::Survey => self.complete_survey(now),
-            Phase::Finish(end_time) => Ok(self.finish_sealed_round(now, end_time)),
+            Phase::Finish(end_time) => self.finish_sealed_round(now, end_time),
             Phase::Pause(end_time, round) => {
                 Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(round)))
             }
@@ -280,7 +280,7 @@ impl Driver {
         self.append_orders(1)?;
         self.epoch = frozen_epoch.unwrap_or(0).max(epoch) + 1;
         if is_interrupted {
-            return Ok(self.freeze_signers());
+            return self.freeze_signers();
         }
         let model_length = self.state.model.map_or(0, |(state, _)| state.model.length);
         let end_time = now + compute_finish_timeout(model_length);
@@ -314,7 +314,11 @@ impl Driver {
     }
 
     /// The evicted coordinator may know the sum of a sealed round, so that is aborted only after `end_time`.
-    fn finish_sealed_round(&mut self, now: Duration, end_time: Duration) -> Step {
+    fn finish_sealed_round(
+        &mut self,
+        now: Duration,
+        end_time: Duration,
+    ) -> Result<Step, EvictionError> {
         let members = self.select_responses(|response| match *response {
             Response::Progress(progress) => Some(progress),
             _ => None,
@@ -329,10 +333,10 @@ impl Driver {
         }
         self.phase = Phase::Pause(end_time, round);
         self.wake_time = Some(now + EVICTION_POLL_INTERVAL);
-        Step::Wait(self.wake_time)
+        Ok(Step::Wait(self.wake_time))
     }
 
-    fn freeze_signers(&mut self) -> Step {
+    fn freeze_signers(&mut self) -> Result<Step, EvictionError> {
         let eviction = Eviction {
             evicted: self.evicted,
             order: self.state.operator_chain.get_head(),
@@ -349,11 +353,11 @@ impl Driver {
             ..Transcript::default()
         };
         let request = Request::Freeze(
-            self.sign(eviction.clone()),
+            self.sign(eviction.clone())?,
             transcript,
             self.get_approvals(),
         );
-        self.send(Phase::Freeze(eviction), request)
+        Ok(self.send(Phase::Freeze(eviction), request))
     }
 
     fn resolve_round(
@@ -533,10 +537,7 @@ impl Driver {
     }
 
     /// Returns the chain with the orders of this eviction, `eviction_count` of which evict. Fails unless each is authorized.
-    fn append_orders(
-        &self,
-        eviction_count: u32,
-    ) -> Result<Vec<Arc<Signed<Order>>>, OperationError> {
+    fn append_orders(&self, eviction_count: u32) -> Result<Vec<Arc<Signed<Order>>>, EvictionError> {
         let mut chain = self.state.operator_chain.clone();
         let mut operations = match &self.proposal {
             Some(proposal) => proposal.list_remaining(&chain).to_vec(),
@@ -553,8 +554,10 @@ impl Driver {
                 unix_time_s: self.keys.unix_time_s,
                 approvals: (self.get_approvals()).filter(|_| operation != Operation::Pause),
                 operation,
-            });
-            (self.state.get_authority().with_chain(&chain)).check_order(&order)?;
+            })?;
+            (self.state.get_authority().with_chain(&chain))
+                .check_order(&order)
+                .map_err(OperationError::from)?;
             chain.push(order.into());
         }
         Ok(chain.get_orders().to_vec())
@@ -575,7 +578,7 @@ impl Driver {
             epoch: self.epoch,
             state: Digest::compute(&state),
             voters,
-        });
+        })?;
         let request = Request::InstallRestart(Restart { order, state });
         Ok(self.send(Phase::Install, request))
     }
@@ -611,8 +614,8 @@ impl Driver {
         Step::Send(self.asked.clone(), request)
     }
 
-    fn sign<T: Statement>(&self, statement: T) -> Signed<T> {
-        Signed::sign(statement, self.keys.operator, &self.keys.signing_key)
+    fn sign<T: Statement>(&self, statement: T) -> Result<Signed<T>, SigningError> {
+        Signed::try_sign(statement, self.keys.operator, &*self.keys.signing_key)
     }
 }
 

@@ -20,6 +20,8 @@ pub enum EvictionError {
         member: CoordinatorId,
     },
     #[error(transparent)]
+    Signing(#[from] crate::SigningError),
+    #[error(transparent)]
     Refused(#[from] OperationError),
     #[error(
         "the members hold two conflicting orders, and either may have succeeded{}",

@@ -9,14 +9,14 @@ use std::{
 use proofgate_core::{Principal, PublicKey, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyIdMethod, KeyPair, KeyUsagePurpose, PublicKeyData, SerialNumber, SigningKey,
+    KeyIdMethod, KeyUsagePurpose, PublicKeyData, SerialNumber, SigningKey,
 };
 use rustls::pki_types::{CertificateDer, UnixTime};
 use time::OffsetDateTime;
 use x509_parser::extensions::ParsedExtension;
 
 use super::{
-    CA_CERTIFICATE_FILE, CA_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, PemKind, PkiError,
+    CA_CERTIFICATE_FILE, CA_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, PemKind, PkiError, PrivateKey,
     decode_certificates,
     files::{self, Durability, access_file},
     get_expiry, parse_x509, read_pem,
@@ -32,7 +32,7 @@ const ISSUER_INDEX: usize = 3;
 
 /// The key that signs every certificate of a consortium.
 pub struct Authority {
-    issuer: Issuer<'static, KeyPair>,
+    issuer: Issuer<'static, PrivateKey>,
     certificate: CertificateDer<'static>,
     certificate_pem: String,
     expiry: SystemTime,
@@ -41,12 +41,23 @@ pub struct Authority {
 impl Authority {
     /// Generates `ca.key` and `ca.crt` in `directory`. Fails if either exists.
     pub fn create(directory: &Path) -> Result<Self, PkiError> {
+        Self::create_with_key(directory, None)
+    }
+
+    /// Does the same, with the key in the token of `key_uri` if that is given.
+    pub fn create_with_key(directory: &Path, key_uri: Option<&str>) -> Result<Self, PkiError> {
         let path = directory.join(CA_CERTIFICATE_FILE);
         if path.exists() {
             return Err(PkiError::Io(io::ErrorKind::AlreadyExists.into()).name_file(&path));
         }
-        let key = files::create_key(&directory.join(CA_KEY_FILE), Durability::Synchronized)?;
-        let public_key = PublicKey(key.verifying_key().to_bytes());
+        let key_path = directory.join(CA_KEY_FILE);
+        let key = match key_uri {
+            Some(uri) => {
+                files::link_token_key(&key_path, uri).and_then(|()| files::read_key(&key_path))?
+            }
+            None => files::create_key(&key_path, Durability::Synchronized)?,
+        };
+        let public_key = PublicKey(key.get_public_key().to_bytes());
         let mut params = CertificateParams::default();
         // The name is unique, so that a bundle can hold an authority and its successor.
         let name = format!("proofgate authority {public_key:.16}");
@@ -54,8 +65,7 @@ impl Authority {
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         set_validity(&mut params, 20 * YEAR)?;
-        let key_pair = KeyPair::try_from(&files::encode_key(&key))?;
-        let pem = params.self_signed(&key_pair)?.pem();
+        let pem = params.self_signed(&key)?.pem();
         let create = || files::create_file(&path, &pem, 0o644, Durability::Synchronized);
         access_file(&path, || Ok(create()?))?;
         Self::load(directory)
@@ -64,8 +74,7 @@ impl Authority {
     /// Loads `ca.key` and `ca.crt` from `directory`. `ca.crt` may be a bundle.
     pub fn load(directory: &Path) -> Result<Self, PkiError> {
         let key = files::read_key(&directory.join(CA_KEY_FILE))?;
-        let key_pair = KeyPair::try_from(&files::encode_key(&key))?;
-        let public_key_info = key_pair.subject_public_key_info();
+        let public_key_info = key.subject_public_key_info();
         let path = directory.join(CA_CERTIFICATE_FILE);
         let certificate_pem = read_pem(&path, PemKind::Certificate)?;
         let (issuer, certificate, expiry) = access_file(&path, || {
@@ -77,11 +86,7 @@ impl Authority {
             let (certificate, expiry) = own_certificates
                 .max_by_key(|&(_, expiry)| expiry)
                 .ok_or(PkiError::KeyMismatch(CA_KEY_FILE))?;
-            Ok((
-                build_issuer(certificate, key_pair)?,
-                certificate.clone(),
-                expiry,
-            ))
+            Ok((build_issuer(certificate, key)?, certificate.clone(), expiry))
         })?;
         Ok(Self {
             issuer,
@@ -158,7 +163,10 @@ impl Authority {
 }
 
 /// Returns an issuer with the key identifier of `certificate`, and not its name.
-fn build_issuer(certificate: &[u8], key: KeyPair) -> Result<Issuer<'static, KeyPair>, PkiError> {
+fn build_issuer(
+    certificate: &[u8],
+    key: PrivateKey,
+) -> Result<Issuer<'static, PrivateKey>, PkiError> {
     let mut params = CertificateParams::default();
     for extension in parse_x509(certificate)?.extensions() {
         if let ParsedExtension::SubjectKeyIdentifier(identifier) = extension.parsed_extension() {
@@ -198,13 +206,12 @@ pub fn issue_identity(
     principal: Principal,
 ) -> Result<PublicKey, PkiError> {
     let key = files::read_or_create_key(&directory.join(KEY_FILE), Durability::Buffered)?;
-    let key_pair = KeyPair::try_from(&files::encode_key(&key))?;
     let params = build_params(principal, &[])?;
-    let certificate = authority.sign_certificate(params, &key_pair, principal.role, YEAR)?;
+    let certificate = authority.sign_certificate(params, &key, principal.role, YEAR)?;
     files::write_text(&directory.join(CERTIFICATE_FILE), &certificate)?;
     files::write_text(
         &directory.join(CA_CERTIFICATE_FILE),
         authority.get_certificate_pem(),
     )?;
-    Ok(PublicKey(key.verifying_key().to_bytes()))
+    Ok(PublicKey(key.get_public_key().to_bytes()))
 }

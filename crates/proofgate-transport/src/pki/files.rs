@@ -13,12 +13,12 @@ use ed25519_dalek::{
     SigningKey,
     pkcs8::{DecodePrivateKey, EncodePrivateKey, KeypairBytes},
 };
-use rustls::pki_types::PrivatePkcs8KeyDer;
 use zeroize::Zeroizing;
 
 use super::{
-    PemKind, PkiError,
+    PemKind, PkiError, PrivateKey,
     encoding::{decode_pem, decode_text, has_mixed_encodings},
+    token::{TokenKey, URI_SCHEME},
 };
 
 /// Whether a new key is synchronized to disk before it is used.
@@ -53,25 +53,43 @@ pub(crate) fn replace_text(directory: &Path, name: &str, text: &str) -> Result<(
     })
 }
 
-pub(crate) fn encode_key(key: &SigningKey) -> PrivatePkcs8KeyDer<'static> {
-    let document = key.to_pkcs8_der().expect("an Ed25519 key is encodable");
-    document.as_bytes().to_vec().into()
-}
-
-pub(crate) fn read_key(path: &Path) -> Result<SigningKey, PkiError> {
+/// Reads a key, or opens the one in a token if the file holds a `pkcs11:` URI.
+pub(crate) fn read_key(path: &Path) -> Result<PrivateKey, PkiError> {
     let pem = Zeroizing::new(read_pem(path, PemKind::Key)?);
     access_file(path, || {
         let mode = fs::metadata(path)?.mode() & 0o777;
         if mode & 0o007 != 0 {
             return Err(PkiError::ExposedKey(mode));
         }
+        if pem.trim_start().starts_with(URI_SCHEME) {
+            return Ok(PrivateKey::Token(TokenKey::open(&pem)?.into()));
+        }
         let keys = Zeroizing::new(decode_pem(&pem, PemKind::Key)?);
-        SigningKey::from_pkcs8_der(&keys[0]).map_err(|error| PemKind::Key.describe_malformed(error))
+        let key = SigningKey::from_pkcs8_der(&keys[0]);
+        Ok(PrivateKey::File(
+            key.map_err(|error| PemKind::Key.describe_malformed(error))?
+                .into(),
+        ))
+    })
+}
+
+/// Makes the key file at `path` name the key of `uri`, which is generated in its token unless it exists there.
+pub fn link_token_key(path: &Path, uri: &str) -> Result<(), PkiError> {
+    if path.exists() {
+        let is_same = Zeroizing::new(read_pem(path, PemKind::Key)?).trim() == uri.trim();
+        return is_same
+            .then_some(())
+            .ok_or(PkiError::KeyExists.name_file(path));
+    }
+    TokenKey::open_or_generate(uri)?;
+    let text = format!("{}\n", uri.trim());
+    access_file(path, || {
+        Ok(create_file(path, &text, 0o600, Durability::Synchronized)?)
     })
 }
 
 /// Generates a key in a new file with mode 600. Fails if `path` exists.
-pub(super) fn create_key(path: &Path, durability: Durability) -> Result<SigningKey, PkiError> {
+pub(super) fn create_key(path: &Path, durability: Durability) -> Result<PrivateKey, PkiError> {
     let key = SigningKey::generate(&mut rand::rng());
     // PKCS#8 version 1, without the public key, is the form that OpenSSL reads.
     let mut key_bytes = KeypairBytes::from(&key);
@@ -79,13 +97,13 @@ pub(super) fn create_key(path: &Path, durability: Durability) -> Result<SigningK
     let pem = key_bytes.to_pkcs8_pem(Default::default());
     let pem = pem.expect("an Ed25519 key is encodable");
     access_file(path, || Ok(create_file(path, &pem, 0o600, durability)?))?;
-    Ok(key)
+    Ok(PrivateKey::File(key.into()))
 }
 
 pub(super) fn read_or_create_key(
     path: &Path,
     durability: Durability,
-) -> Result<SigningKey, PkiError> {
+) -> Result<PrivateKey, PkiError> {
     match path.exists() {
         true => read_key(path),
         false => create_key(path, durability),

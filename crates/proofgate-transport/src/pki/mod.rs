@@ -7,7 +7,9 @@ mod authority;
 mod encoding;
 mod expiry;
 pub(crate) mod files;
+mod private_key;
 mod subject;
+mod token;
 pub(crate) mod trust;
 
 use std::{
@@ -20,10 +22,12 @@ pub use authority::{Authority, issue_identity};
 pub(crate) use encoding::decode_certificates;
 pub use encoding::{PemKind, read_text};
 pub use expiry::{EXPIRY_WARNING_PERIOD, ExpiringPeers, Expiry};
-pub use files::{read_certificates, read_pem, sync_directory};
+pub use files::{link_token_key, read_certificates, read_pem, sync_directory};
+pub(crate) use private_key::PrivateKey;
 use proofgate_core::Principal;
 pub use subject::{create_request, inspect_certificate, inspect_certificates, inspect_request};
 pub(crate) use subject::{format_dns_name, get_expiry, parse_certificate, parse_x509};
+pub use token::TokenError;
 
 /// The private key in the directory of an identity.
 pub const KEY_FILE: &str = "identity.key";
@@ -56,6 +60,17 @@ pub enum PkiError {
         /// The error of the parser.
         cause: String,
     },
+    /// A key in a PKCS#11 token cannot be used.
+    #[error(transparent)]
+    Token(#[from] TokenError),
+    /// A bank or a node has its key in a token.
+    #[error(
+        "{0} needs its key in a file; only those of operators and of the authority can be in a token"
+    )]
+    TokenNotSupported(Principal),
+    /// A key in a token would replace another key.
+    #[error("it holds another key; use a new directory")]
+    KeyExists,
     /// Every user of the machine has access to a private key.
     #[error("the private key has mode {0:o}, which gives every user access; set mode 600")]
     ExposedKey(u32),

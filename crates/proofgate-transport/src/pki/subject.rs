@@ -5,8 +5,7 @@ use std::{path::Path, time::SystemTime};
 use ed25519_dalek::{VerifyingKey, pkcs8::DecodePublicKey};
 use proofgate_core::{Principal, PublicKey};
 use rcgen::{
-    CertificateParams, CertificateSigningRequestParams, DnType, IsCa, KeyPair, PublicKeyData,
-    SanType,
+    CertificateParams, CertificateSigningRequestParams, DnType, IsCa, PublicKeyData, SanType,
 };
 use rustls::pki_types::ServerName;
 use x509_parser::{certificate::X509Certificate, extensions::GeneralName};
@@ -14,7 +13,7 @@ use x509_parser::{certificate::X509Certificate, extensions::GeneralName};
 use super::{
     KEY_FILE, PemKind, PkiError,
     encoding::{decode_certificates, decode_pem},
-    files::{Durability, encode_key, read_or_create_key},
+    files::{Durability, read_or_create_key},
 };
 use crate::Peer;
 
@@ -123,8 +122,8 @@ pub fn create_request(
 ) -> Result<String, PkiError> {
     let params = build_params(principal, extra_names)?;
     let key = read_or_create_key(&directory.join(KEY_FILE), Durability::Synchronized)?;
-    let key_pair = KeyPair::try_from(&encode_key(&key))?;
-    Ok(params.serialize_request(&key_pair)?.pem()?)
+    key.check_owner(principal)?;
+    Ok(params.serialize_request(&key)?.pem()?)
 }
 
 /// A signing request with a valid signature.

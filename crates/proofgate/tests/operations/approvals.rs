@@ -42,7 +42,7 @@ fn create_operator(cluster: &TestCluster, id: u32) -> Shell {
     Shell::from_config(&shell.directory.join("operator.toml"))
 }
 
-fn format_addition(shell: &Shell, options: &str) -> String {
+pub fn format_addition(shell: &Shell, options: &str) -> String {
     let directory = shell.directory.display();
     format!("add-operator '{directory}/identity/identity.crt' {options}")
 }
@@ -52,18 +52,18 @@ fn open_operator(shell: &Shell) -> Operator {
 }
 
 /// Returns the id of the new proposal.
-fn propose(shell: &Shell, arguments: &str) -> String {
+pub fn propose(shell: &Shell, arguments: &str) -> String {
     let output = shell.run_script(&format!("proofgate operator propose {arguments}"));
     assert_contains(&output, "pending: 1 of 2 sites have approved");
     output.split_once("proposal ").unwrap().1[..32].to_owned()
 }
 
-fn approve(shell: &Shell, arguments: &str) -> String {
+pub fn approve(shell: &Shell, arguments: &str) -> String {
     shell.run_script(&format!("proofgate operator approve --yes {arguments}"))
 }
 
 /// Starts four coordinators, and raises the threshold to 2. Returns the admins of sites 1 to 4.
-async fn start_shared_cluster() -> (TestCluster, [Shell; 4]) {
+pub async fn start_shared_cluster() -> (TestCluster, [Shell; 4]) {
     let topology = Topology {
         coordinators: 4,
         verifiers: 0,

@@ -30,4 +30,5 @@ mod rounds;
 mod setup;
 mod sizes;
 mod support;
+mod tokens;
 mod unknown_keys;

@@ -64,7 +64,7 @@ fn release_successor(options: EvictionOptions) -> (Run, Driver) {
     let committees = CommitteeChain::new(&consortium);
     let keys = DriverKeys {
         operator: OPERATOR,
-        signing_key: derive_key(OPERATOR, 0),
+        signing_key: Box::new(derive_key(OPERATOR, 0)),
         unix_time_s: 0,
         nonce: 1,
     };

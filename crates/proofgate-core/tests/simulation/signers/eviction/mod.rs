@@ -196,7 +196,7 @@ impl Run {
         let (consortium, rng) = (self.replicas[0].consortium.clone(), &mut self.world.rng);
         let keys = DriverKeys {
             operator: OPERATOR,
-            signing_key: derive_key(OPERATOR, 0),
+            signing_key: Box::new(derive_key(OPERATOR, 0)),
             unix_time_s: 0,
             nonce: rng.random(),
         };
