@@ -56,7 +56,7 @@ shorten below an honest copy nor extend.
 
 A restart may drop orders that a member holds, because a lying leader can fork the chain. Checking the eviction only against the chain that it brings is then not enough. In a cluster that began with one admin, that admin
 can cut the chain before the threshold was raised, pin its own keys for three sites, and approve the eviction with them. Checking it against the member's own chain as well is too strict: the hacked leader keeps one member from
-learning of a new admin, and that member refuses the eviction. So the member's own chain decides too exactly when the eviction drops an order on keys, the threshold or an earlier eviction, or a withdrawal by an approver. One site
+learning of a new admin, and that member refuses the eviction. So the member's own chain decides too exactly when the eviction drops an order on keys, the threshold or an earlier eviction, or a withdrawal by an approver of another site. One site
 can make none of those.
 
 An eviction needs one `Evict` order per attempt, so its step can repeat until any other order but `Pause` follows. After that its approvals restart nothing, also on an earlier chain, since the dropped `Evict` calls the own chain in.
@@ -79,8 +79,15 @@ An eviction needs one `Evict` order per attempt, so its step can repeat until an
 
 - I first classed every `abort` as daily work. Writing the threat model showed that this gave a hacked site, which now holds an operator's key, the sum of any round that it likes without publishing it. Claim 11 came from that.
 - I first let an eviction register lost members under its own approval. Whoever runs it could then move the evicted coordinator to an honest site, and revoke that site's nodes. The registration is now a visible step of the proposal.
+- Any approver's withdrawal first called the member's own chain in. The evicted site can add its signature to any proposal, so it could have made a lagging member refuse.
 - A site's own coordinator seemed safe to drain alone everywhere. In a cluster of version 1, a replay derives coordinators' sites from *later* orders, so the state machine and the replay could disagree, and the chain would
   stop verifying at the next eviction. There it needs approvals.
+
+## One place for an order's effects
+
+`operate.rs` and `ordered_state.rs` each applied orders, and a snapshot check fails if the two differ. Now `operate.rs` only checks an order, and both call `order_effects.rs`. What is left on either side is what
+the other cannot know: the round in progress and the pending committee, or the keys that were ever issued. The three log commands differ in three conditions, which are now in one function instead of two
+overriding each other. The frozen log and the fixtures of every release replay as before.
 
 ## What remains
 

@@ -131,9 +131,12 @@ impl Responder<'_> {
             | Operation::SetOperator(..)
             | Operation::Evict(_) => true,
             Operation::Revoke(principal) => principal.role == Role::Operator,
-            // Any other key could make a lagging member refuse the eviction this way.
+            // The evicted site could otherwise make a lagging member refuse the eviction this way.
             Operation::WithdrawApproval(_) => {
                 approvals.is_some_and(|it| it.signatures.contains_key(&order.signer))
+                    && !next.roster.is_revoked(order.signer)
+                    && !(next.get_authority())
+                        .is_demoted_by(order.signer, &Operation::Evict(evicted))
             }
             _ => false,
         };

@@ -3,7 +3,9 @@
 
 use std::collections::BTreeSet;
 
-use super::{Approvals, ClusterState, Exclusions, Operation, OperatorChain, Order, SignedProposal};
+use super::{
+    Approvals, ClusterState, Exclusions, Operation, OperatorChain, Order, Proposal, SignedProposal,
+};
 use crate::{
     CoordinatorId, Grant, NodeRegistry, OperatorRole, Principal, Role, Signed, SiteId, Statement,
     encoding::count_bytes, signed::verify_signature_once,
@@ -42,7 +44,7 @@ pub enum AuthorityError {
     #[error("{0} has not approved the eviction, so it cannot run it")]
     NotAnApprover(Principal),
     #[error(
-        "the proposal is for another cluster, lacks its operations, or has over {MAX_SIGNATURE_COUNT} signatures"
+        "the proposal is for another cluster, lacks its operations, or has an invalid signature or over {MAX_SIGNATURE_COUNT}"
     )]
     InvalidProposal,
     #[error("the operation is not the next step of the proposal; each step takes effect once")]
@@ -216,7 +218,11 @@ impl<'a> Authority<'a> {
             (Some(approvals), _) => {
                 get_grant()?;
                 self.check_step(operation, approvals)?;
-                self.check_approvers(signer, operation, approvals)
+                self.check_approvers(signer, operation, approvals)?;
+                // The log names every signer, so no submitter may add a name.
+                (self.list_signers(approvals).count() == approvals.signatures.len())
+                    .then_some(())
+                    .ok_or(AuthorityError::InvalidProposal)
             }
             (None, Requirement::Charter) => Ok(()),
             (None, Requirement::Operator) => get_grant().map(drop),
@@ -263,13 +269,22 @@ impl<'a> Authority<'a> {
     /// Lists the admins whose signatures in `approvals` are valid and not withdrawn.
     pub fn list_approvers(&self, approvals: &Approvals) -> Vec<Principal> {
         let id = approvals.proposal.compute_digest();
-        let valid = approvals.signatures.iter().filter(|&(&admin, signature)| {
-            let verify = |key| verify_signature_once::<super::Proposal>(id, key, signature).is_ok();
+        let is_approver = |&admin: &Principal| {
             self.check_role(admin, OperatorRole::Admin).is_ok()
-                && self.chain.get_key(admin).is_some_and(verify)
                 && !self.chain.has_withdrawn(admin, id)
-        });
-        valid.map(|(&admin, _)| admin).collect()
+        };
+        self.list_signers(approvals).filter(is_approver).collect()
+    }
+
+    /// Lists the pinned operators whose signatures in `approvals` are valid.
+    fn list_signers(&self, approvals: &Approvals) -> impl Iterator<Item = Principal> {
+        let id = approvals.proposal.compute_digest();
+        (approvals.signatures.iter()).filter_map(move |(&signer, signature)| {
+            let key = self.chain.get_key(signer)?;
+            verify_signature_once::<Proposal>(id, key, signature)
+                .ok()
+                .map(|()| signer)
+        })
     }
 
     /// Returns the number of sites whose admins must approve `operation`. A higher threshold needs as many approvals

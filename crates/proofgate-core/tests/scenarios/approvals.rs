@@ -467,6 +467,35 @@ fn eviction_needs_two_other_sites_and_revokes_the_keys_of_its_site() {
 }
 
 #[test]
+fn evicted_site_cannot_make_a_lagging_member_refuse_a_new_admin() {
+    let mut cluster = Cluster::new(create_shared_consortium());
+    let mut lagging = cluster.clone();
+    cluster
+        .order_approved(&[1, 2], &grant_role(6, OperatorRole::Admin, 3))
+        .unwrap();
+    let proposal = cluster.propose(&[EVICTION], &[1, 4, 6]);
+    lagging
+        .order_alone(4, &Operation::WithdrawApproval(proposal.compute_id()))
+        .unwrap();
+    assert_eq!(
+        lagging.check_eviction(&cluster, 6, Some(&proposal)),
+        [true; 2]
+    );
+}
+
+#[test]
+fn submitter_cannot_add_a_name_to_the_approvers() {
+    let mut cluster = Cluster::new(create_shared_consortium());
+    let mut proposal = cluster.propose(&[create_enrollment([1])], &[1, 2]);
+    let signatures = &mut proposal.approvals.signatures;
+    signatures.insert(get_operator(3), signatures[&get_operator(1)]);
+    assert_eq!(
+        cluster.apply_step(1, &proposal, 0),
+        Err(AuthorityError::InvalidProposal)
+    );
+}
+
+#[test]
 fn sole_admin_of_the_past_cannot_evict_from_a_chain_before_the_threshold() {
     let mut cluster = Cluster::new(create_consortium(4));
     let mut past = cluster.clone();
