@@ -10,6 +10,8 @@ pub(crate) const MAX_DIMENSION: usize = 1 << 26;
 const MAX_COORDINATE_BOUND: u32 = 32767;
 /// A sparse update has one nonzero coordinate in each block of this length.
 const SPARSE_BLOCK_LENGTH: usize = 64;
+/// This many consecutive coordinates of a training update have one scale.
+const TRAINING_ROW_LENGTH: usize = 1_024;
 /// The coordinates left at zero for [`raise_norm`]. The greedy sum of squares of an integer below 2^30 has fewer terms.
 const RESERVED_COORDINATE_COUNT: usize = 12;
 
@@ -67,8 +69,10 @@ pub enum UpdateKind {
     HeavyTailed,
     /// The largest permitted coordinate and, where the dimension allows, exactly the largest permitted norm.
     AtBounds,
-    /// One of the other kinds, chosen by the seed.
+    /// One of the kinds above, chosen by the seed.
     Mixed,
+    /// Like an update of a dense network: rows differ widely in scale, and all updates share a gradient.
+    Training,
 }
 
 /// A deliberate violation of the bounds.
@@ -177,7 +181,9 @@ impl UpdateDescriptor {
                 *value += if *value < 0 { -1 } else { 1 };
             }
         }
-        values.rotate_right(random.draw_index(self.dimension));
+        if kind != UpdateKind::Training {
+            values.rotate_right(random.draw_index(self.dimension));
+        }
         Ok(values)
     }
 
@@ -208,7 +214,12 @@ fn draw_coordinates(
         1
     };
     let is_heavy_tailed = kind == UpdateKind::HeavyTailed;
-    let norm_share = if is_heavy_tailed { 0.3 } else { 0.64 };
+    let norm_share = match kind {
+        UpdateKind::HeavyTailed => 0.3,
+        // Few rows have the full deviation.
+        UpdateKind::Training => 2.0,
+        _ => 0.64,
+    };
     let variance = norm_share * budget as f64 / values.len().div_ceil(block_length).max(1) as f64;
     // Below 1, stochastic rounding makes the variance proportional to the deviation, not to its square.
     let deviation = variance
@@ -216,8 +227,10 @@ fn draw_coordinates(
         .min(variance)
         .min((bound as f64 / 4.0).max(1.0));
     let multiplier = (deviation / SAMPLE_DEVIATION * (1u64 << 32) as f64) as i64;
-    let mut draw_value = |bits: u64| {
-        let sample = ((bits & 0xfff) + (bits >> 12 & 0xfff) + (bits >> 24 & 0xfff)) as i64 - 6142;
+    let to_sample =
+        |bits: u64| ((bits & 0xfff) + (bits >> 12 & 0xfff) + (bits >> 24 & 0xfff)) as i64 - 6142;
+    let mut draw_value = |bits: u64, gradient: i64, multiplier: i64| {
+        let sample = to_sample(bits) + gradient;
         let exponent = if is_heavy_tailed {
             (bits >> 36 | 1 << 27).trailing_zeros() / 3
         } else {
@@ -232,11 +245,25 @@ fn draw_coordinates(
         budget -= value.pow(2) as u64;
         value as i32
     };
-    if block_length == 1 {
-        values.fill_with(|| draw_value(random.draw_u64()));
+    if kind == UpdateKind::Training {
+        let mut shared = SplitMix64(0);
+        for row in values.chunks_mut(TRAINING_ROW_LENGTH) {
+            // One row in 11 is dead, and the scales of the others span a factor of 512.
+            let shift = shared.draw_index(11);
+            let multiplier = if shift < 10 { multiplier >> shift } else { 0 };
+            row.fill_with(|| {
+                draw_value(
+                    random.draw_u64(),
+                    to_sample(shared.draw_u64()) / 4,
+                    multiplier,
+                )
+            });
+        }
+    } else if block_length == 1 {
+        values.fill_with(|| draw_value(random.draw_u64(), 0, multiplier));
     } else {
         for block in values.chunks_mut(block_length) {
-            block[random.draw_index(block.len())] = draw_value(random.draw_u64());
+            block[random.draw_index(block.len())] = draw_value(random.draw_u64(), 0, multiplier);
         }
     }
     budget

@@ -12,7 +12,7 @@ use proofgate_core::{
     RoundSettings, Signed, Statement,
     state::{Operation, OrderedState, Upgrade},
 };
-use proofgate_model::{Model, OptimizerState, RULES_VERSION};
+use proofgate_model::{Model, OptimizerState, RULES_VERSION, StepBits, TrainingSettings};
 use proofgate_proto::{
     bank::ListOrders,
     operator::{Administration, GetAdministration, GetChainHead, SignCharter},
@@ -77,15 +77,23 @@ impl Operator {
         Ok(operation)
     }
 
-    /// Restates the exclusions of version 1, and orders the latest training rules unless the settings
-    /// have a version. Returns the settings before and after such an order.
+    /// Restates the exclusions of version 1, and orders the latest training rules if the settings have no
+    /// version, or select the block code, which can withhold a small weight. Returns the settings before and after such an order.
     pub async fn complete_upgrade(&self) -> Result<Option<[RoundSettings; 2]>, Error> {
         self.restate_version_1().await?;
-        if (self.get_administration().await?.settings.training.version).is_some() {
+        let is_outdated = |training: &TrainingSettings| {
+            matches!(
+                (training.version, training.step_bits),
+                (None, _) | (Some(2), None) | (Some(..=3), Some(StepBits::Compact(_)))
+            )
+        };
+        if !is_outdated(&self.get_administration().await?.settings.training) {
             return Ok(None);
         }
         let change = self.change_settings(|mut settings| {
-            settings.training.version.get_or_insert(RULES_VERSION);
+            if is_outdated(&settings.training) {
+                settings.training.version = Some(RULES_VERSION);
+            }
             Ok(settings)
         });
         change.await.map(Some)

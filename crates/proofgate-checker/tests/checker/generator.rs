@@ -128,7 +128,7 @@ fn respects_or_minimally_exceeds_any_bounds() {
                     coordinate_bound,
                     squared_l2_bound: squared_l2_bound.max(1),
                 };
-                for (seed, kind) in (0..50).zip(KINDS.into_iter().cycle()) {
+                for (seed, kind) in (0..50).zip(KINDS.into_iter().chain([Training]).cycle()) {
                     assert_norms(UpdateDescriptor {
                         seed,
                         kind,
@@ -144,6 +144,28 @@ fn respects_or_minimally_exceeds_any_bounds() {
         dimension: 1 << 22,
         ..describe_standard_update(AtBounds, 0)
     });
+}
+
+#[test]
+fn training_updates_add_up_to_a_long_tailed_sum() {
+    let (dimension, mut sum) = (1 << 17, vec![0; 1 << 17]);
+    for bank in 0..300 {
+        let descriptor = UpdateDescriptor {
+            dimension,
+            bounds: Bounds {
+                coordinate_bound: 699,
+                squared_l2_bound: dimension as u64,
+            },
+            ..describe_standard_update(Training, bank)
+        };
+        (sum.iter_mut().zip(descriptor.generate().unwrap())).for_each(|(total, it)| *total += it);
+    }
+    sum.sort_unstable_by_key(|total| total.abs());
+    let [median, largest] = [dimension / 2, dimension * 99 / 100].map(|index| sum[index].abs());
+    assert!(
+        (1..10).contains(&median) && (120..240).contains(&largest),
+        "{median}, {largest}"
+    );
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Switches between the block code, the compact step and the exact step in a running cluster.
 
-use proofgate_core::{BankId, RoundSettings};
+use proofgate_core::{BankId, RoundSettings, state::Operation};
 use proofgate_model::{Model, OptimizerState};
 
 use crate::support::{
@@ -33,10 +33,18 @@ async fn the_model_is_the_exact_sum_once_the_block_code_is_off() {
     let update = Vec::from_iter((0..DIMENSION).map(|index| (index % 7) as i16 - 3));
     shell.write_file("model.safetensors", initial.as_bytes());
 
-    let steps = [(3, Some(2)), (4, Some(4)), (4, Some(2)), (4, None)];
+    let steps = [(3, Some(2)), (3, Some(4)), (4, Some(2)), (4, None)];
     for (number, (version, step_bits)) in (1_u8..).zip(steps) {
         cluster.configure_rounds(&create_step_settings(version, step_bits));
-        cluster.open_held_round().await;
+        if number == 1 {
+            // `operator resume` would select the latest rules, as it does in round 2.
+            cluster.hold_clock();
+            let round_limit = Some(1);
+            let resume = || async { Ok(Operation::Resume { round_limit }) };
+            cluster.operator.operate_on_head(resume).await.unwrap();
+        } else {
+            cluster.open_held_round().await;
+        }
         let round = bank.await_next_round().await.unwrap();
         bank.submit(&round, update.clone()).await.unwrap();
         let count_received = || bank.get_session().get_client().get_byte_counts().1;
@@ -52,7 +60,7 @@ async fn the_model_is_the_exact_sum_once_the_block_code_is_off() {
         let sums = update
             .iter()
             .map(|&value| f32::from(value) * f32::from(number) * STEP);
-        assert_eq!(ended.model.to_flat().into_iter().eq(sums), version == 4);
+        assert_eq!(ended.model.to_flat().into_iter().eq(sums), number > 1);
 
         let report = shell.run_script(&format!(
             "proofgate model get --base model.safetensors --output model.safetensors
