@@ -4,12 +4,16 @@
 //! They consist of point additions only, and their number does not depend on the update. They use
 //! `crrl`, whose ristretto255 addition is 1.7 times as fast as the one that `curve25519-dalek` exposes.
 
-use std::{iter::successors, mem};
+use std::{
+    iter::{once, successors},
+    mem,
+};
 
 use crrl::ristretto255::Point;
 use zeroize::Zeroizing;
 
 use super::{
+    outliers::OutlierSplit,
     prefetch::{PREFETCH_DISTANCE, prefetch},
     secret_point::{SecretPoint, SecretPoints},
     subset_sums::SubsetSums,
@@ -37,6 +41,8 @@ const MAX_GROUP_LEN: usize = 13;
 struct Window {
     row: usize,
     shift: usize,
+    /// If set, the values are the low parts of the digits.
+    split: Option<OutlierSplit>,
 }
 
 /// The column generators, in the forms that the sums need.
@@ -73,21 +79,36 @@ impl ColumnTables {
     /// Returns `<row, G>` for every row of the leaf matrix.
     pub fn sum_leaf_rows(&self, witness: &Witness) -> SecretPoints {
         let parameters = witness.parameters;
-        let (window_len, groups) = match &self.method {
+        let (window_len, windows, groups, high_sums) = match &self.method {
             Method::Tables(tables) => {
-                let sums = tables.sum_subsets(&list_windows(parameters, 1), |window, columns| {
+                let windows = list_windows(parameters, 1, None);
+                let sums = tables.sum_subsets(&windows, |window, columns| {
                     let values = witness.get_leaf_row(window.row)[columns].iter();
                     values.rfold(0, |subset, value| 2 * subset + (value >> window.shift & 1))
                 });
-                (1, vec![sums])
+                (1, windows, vec![sums], None)
             }
             Method::Buckets(multiples) => {
-                let (window_len, group_len) = select_bucket_layout(parameters);
-                let windows = list_windows(parameters, window_len);
-                let groups = witness.executor.map(windows.chunks(group_len), |group| {
-                    self.sum_in_buckets(witness, group, &multiples[..window_len])
+                let split = OutlierSplit::select(parameters);
+                let (window_len, group_len) = select_bucket_layout(parameters, split);
+                let windows = list_windows(parameters, window_len, split);
+                // The high parts are the longest task, so they start first.
+                let tasks = once(None).chain(windows.chunks(group_len).map(Some));
+                let mut results = witness.executor.map(tasks, |group| match group {
+                    Some(group) => {
+                        Some(self.sum_in_buckets(witness, group, &multiples[..window_len]))
+                    }
+                    None => split.map(|it| {
+                        it.sum_high_parts(witness, &multiples[1], self.half_sum.double())
+                    }),
                 });
-                (window_len, groups)
+                let high_sums = results.remove(0);
+                (
+                    window_len,
+                    windows,
+                    results.into_iter().flatten().collect(),
+                    high_sums,
+                )
             }
         };
         let mut sums = Zeroizing::new(vec![
@@ -95,8 +116,14 @@ impl ColumnTables {
             parameters.get_leaf_row_count()
         ]);
         let terms = groups.iter().flat_map(|group| group.iter()).rev();
-        for (window, term) in list_windows(parameters, window_len).iter().rev().zip(terms) {
+        for (window, term) in windows.iter().rev().zip(terms) {
             sums[window.row].0 = sums[window.row].0.xdouble(window_len as u32) + term.0;
+        }
+        for (sum, high_sum) in sums
+            .iter_mut()
+            .zip(high_sums.iter().flat_map(|it| it.iter()))
+        {
+            sum.0 += &high_sum.0;
         }
         sums
     }
@@ -174,14 +201,23 @@ pub fn derive_half_generators(label: &str, count: usize) -> Vec<Point> {
 }
 
 /// Covers the largest possible value of each row with windows of `window_len` bits.
-fn list_windows(parameters: &SegmentParameters, window_len: usize) -> Vec<Window> {
+fn list_windows(
+    parameters: &SegmentParameters,
+    window_len: usize,
+    split: Option<OutlierSplit>,
+) -> Vec<Window> {
     let row_count = parameters.get_row_count();
     let largest_multiplicity = (row_count * parameters.column_count) as u32;
     let list_row_windows = |row: usize| {
         let table_len = parameters.digits.get_table_lens().get(row / row_count);
         let maximum = table_len.map_or(largest_multiplicity, |len| len - 1);
-        let shifts = (0..(u32::BITS - maximum.leading_zeros()) as usize).step_by(window_len);
-        shifts.map(move |shift| Window { row, shift })
+        let split = split.filter(|_| row < row_count);
+        let bit_count = split.map_or((u32::BITS - maximum.leading_zeros()) as usize, |it| {
+            it.low_bit_count
+        });
+        (0..bit_count)
+            .step_by(window_len)
+            .map(move |shift| Window { row, shift, split })
     };
     (0..parameters.get_leaf_row_count())
         .flat_map(list_row_windows)
@@ -189,9 +225,12 @@ fn list_windows(parameters: &SegmentParameters, window_len: usize) -> Vec<Window
 }
 
 /// Returns the bits per window and the windows per group that take the fewest additions.
-fn select_bucket_layout(parameters: &SegmentParameters) -> (usize, usize) {
+fn select_bucket_layout(
+    parameters: &SegmentParameters,
+    split: Option<OutlierSplit>,
+) -> (usize, usize) {
     let layouts = (1..=MAX_WINDOW_LEN).flat_map(|window_len| {
-        let window_count = list_windows(parameters, window_len).len();
+        let window_count = list_windows(parameters, window_len, split).len();
         (1..=MAX_GROUP_LEN).map(move |group_len| {
             let group_cost = window_len * parameters.column_count + (1 << (group_len - 1));
             (
@@ -207,7 +246,8 @@ fn select_bucket_layout(parameters: &SegmentParameters) -> (usize, usize) {
 fn gather_bits(witness: &Witness, windows: &[Window], bit: usize) -> Zeroizing<Box<[u32]>> {
     let mut columns = Zeroizing::new(vec![0; witness.parameters.column_count].into_boxed_slice());
     for window in windows.iter().rev() {
-        for (bits, value) in columns.iter_mut().zip(witness.get_leaf_row(window.row)) {
+        for (bits, &digit) in columns.iter_mut().zip(witness.get_leaf_row(window.row)) {
+            let value = window.split.map_or(digit, |split| split.get_low(digit));
             *bits = *bits << 1 | value >> (window.shift + bit) & 1;
         }
     }

@@ -5,6 +5,7 @@ mod commit;
 mod gram;
 mod layer_block;
 mod lookup;
+pub mod outliers;
 pub mod packed;
 mod prefetch;
 mod secret_point;

@@ -127,6 +127,32 @@ fn parallel_prover_is_accepted() {
     }
 }
 
+/// The norm bound lets the prover commit to the few large coordinates separately from the low bits of all.
+#[test]
+fn updates_with_any_number_of_outliers_are_accepted() {
+    const DIMENSION: usize = 70_001;
+    for (bound, norm) in [(699_i16, 1_414_u64), (32_767, 50_000)] {
+        let parameters = Parameters::new(DIMENSION, bound as u16, norm.pow(2), 3000, 3).unwrap();
+        let split = prover::outliers::OutlierSplit::select(&parameters.get_segments()[0]).unwrap();
+        let least = 1 << (split.low_bit_count - 1);
+        // Each update spends the whole norm on copies of these values, from the last coordinate down.
+        let fill_update = |values: &[i16]| {
+            let count = (norm.pow(2) / compute_squared_norm(values).max(1)) as usize * values.len();
+            let mut update = vec![0; DIMENSION];
+            let slots = update.iter_mut().rev().step_by((DIMENSION / count).max(1));
+            (slots.take(count).zip(values.iter().cycle())).for_each(|(slot, &value)| *slot = value);
+            update
+        };
+        let patterns = [
+            &[0][..],
+            &[bound, -bound],
+            &[least],
+            &[-least - 1, -least, least - 1, 3 * least],
+        ];
+        run_round(parameters, &patterns.map(fill_update));
+    }
+}
+
 #[test]
 fn zero_norm_bound_admits_the_zero_update() {
     run_round(Parameters::new(300, 7, 0, 2, 3).unwrap(), &[vec![0; 300]]);
