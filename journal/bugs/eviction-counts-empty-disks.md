@@ -8,6 +8,7 @@
 - **Still open:** A lying leader can send such a member an old snapshot, from which it writes a new record and counts as a witness again. No honest member then has the order, so only the warning is at stake (`known_issue_stale_snapshot_makes_an_empty_member_a_witness`).
 - **Why that needs a new message:** The member's files equal those after an honest rejoin in a cluster without the order, so no local rule and no rule of the driver separates the two. It would have to ask every other member for its head, and whether that one is a witness. Only operators may ask that. Never trusting a refilled log would need a third state in the record and in `MemberState`, beside "has a record" and "has only a log".
 - **Rejected:** Only counting empty disks as unknown. It loses the order all the same, and with three coordinators it would refuse every eviction after one lost disk. Reading the uncommitted end of a log would replay entries with which a leader can crash its followers. The head alone in `signer-record` detects the loss, but cannot repair it.
+- **Narrowed:** The operator needs no message: its program stores the id of its last confirmed order, and its eviction fails, or pauses the cluster, if the chain lacks that order (`eviction_by_the_operator_of_a_confirmed_order_fails_or_pauses_without_it`). The id is stored, and not the head, since one command may sign several orders with one id. Both cases remain if another operator gave the order.
 - **Tests:** `confirmed_orders` on real processes, and `eviction::orders` in the simulation. The sweep's invariant `orders_survive` now also covers the orders that are confirmed only together with the evicted leader.
 - **Cost:** One file write with two syncs per order and coordinator. The file has the whole chain. A coordinator that cannot write it confirms no order and signs nothing, as with `signer-record`.
 - **Checked by a model reviewer:** A fix does need a new message, but the condition was understated: one member that loses both files suffices. The leader sends it, and the member that missed the confirmed order, a fork with an order whose command has failed. They outvote the honest holder, so more than the warning is at stake (`known_issue_forked_snapshot_at_one_empty_member_outvotes_a_confirmed_order`). The threat model had the right condition, and the README now has it too.

@@ -8,8 +8,10 @@ then stopped, with no alarm that named the cause.
 **Fix.** The probes go on in the background, and the replica neither sends nor handles Raft messages until each peer has answered, refused for 1 s, or been silent for 3 s.
 A longer blocking probe was rejected: peers that start together answer only after their own probe. A leader whose log contradicts a committed entry raises `log_conflict`.
 
-**What remains.** If every witness is down, the start is indistinguishable from an ordinary one with those peers down. Waiting for them would give up the fault tolerance.
+**If every witness is down,** the start is indistinguishable from an ordinary one with those peers down, and waiting for them would give up the fault tolerance. That loses receipts only in a committee of odd size. With 4 or 6, the restored
+machine and all that never had a receipt are half of the committee, so every majority has an intact witness, which votes for no shorter log. A restarted leader never resumes its term, so it cannot write other entries under the old log ids.
+[Founding a committee of odd size](open-fork-of-odd-committee.md) now needs an option.
 
-**Test.** `restored_machines`, with `known_issue_receipt_survives_a_restored_machine_*` for what remains.
+**Test.** `restored_machines`: `receipts_of_4_survive_*` and `receipts_of_6_survive_*`, and `known_issue_receipt_of_3_survives_*` for what remains.
 
 **Cost.** A coordinator that starts while a peer is down votes 1 s later, or 2.5 s later if the peer is silent.

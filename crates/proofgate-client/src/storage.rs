@@ -28,6 +28,7 @@ const FORMAT_VERSION: u8 = 1;
 const CHAIN_FORMAT_VERSION: u8 = 2;
 const SUBMISSION_FORMAT_VERSION: u8 = 2;
 const UPDATE_DIGESTS_FORMAT_VERSION: u8 = 2;
+const CONFIRMED_ORDER_FILE: &str = "confirmed-order.bin";
 const CHECKSUM_BYTES: usize = 32;
 
 /// The committee changes and the newest certificate.
@@ -381,6 +382,15 @@ pub(crate) fn read_chain(path: &Path) -> Result<Option<SavedChain>, FileError> {
 
 pub(crate) fn save_chain(path: &Path, chain: &SavedChain) -> Result<(), FileError> {
     replace_record(path, CHAIN_FORMAT_VERSION, chain)
+}
+
+/// Reads the id of the last order that has succeeded for the operator with `directory`, if it has one.
+pub(crate) fn read_confirmed_order(directory: &Path) -> Result<Option<Digest>, FileError> {
+    read_record(&directory.join(CONFIRMED_ORDER_FILE))
+}
+
+pub(crate) fn save_confirmed_order(directory: &Path, id: Digest) -> Result<(), FileError> {
+    replace_record(&directory.join(CONFIRMED_ORDER_FILE), FORMAT_VERSION, &id)
 }
 
 fn read_checked<T>(

@@ -29,7 +29,7 @@ mod view;
 
 pub use config::{MonitorAudience, NodeConfig};
 pub use coordinator::{
-    create_wrapping_key, format_coordinator, run_coordinator, suspend_coordinator,
+    SalvagedFiles, create_wrapping_key, format_coordinator, run_coordinator, suspend_coordinator,
 };
 pub use ingest::run_ingest;
 pub use raft::has_had_log;

@@ -1,6 +1,11 @@
 //! What every node process has: its configuration, identity, connections and monitor.
 
-use std::{convert::Infallible, fmt::Display, path::Path, sync::Arc};
+use std::{
+    convert::Infallible,
+    fmt::Display,
+    path::Path,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use anyhow::{Context, ensure};
 use futures::FutureExt;
@@ -37,6 +42,8 @@ pub(crate) struct Node {
     pub sum_client: Client,
     pub relays: Relays,
     pub monitor: Arc<Monitor>,
+    /// Set by the handler of SIGTERM and SIGINT itself, before any task has woken up.
+    pub has_stop_signal: Arc<AtomicBool>,
 }
 
 impl Node {
@@ -78,6 +85,7 @@ impl Node {
             sum_client,
             relays,
             monitor,
+            has_stop_signal: Arc::default(),
         }))
     }
 
@@ -110,6 +118,9 @@ impl Node {
             signal(SignalKind::terminate())?,
             signal(SignalKind::interrupt())?,
         );
+        for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+            signal_hook::flag::register(kind.as_raw_value(), self.has_stop_signal.clone())?;
+        }
         tokio::select! {
             error = tasks.wait_for_failure() => Err(error),
             _ = terminate.recv() => Ok(()),

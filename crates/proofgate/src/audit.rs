@@ -15,7 +15,7 @@ use proofgate_proto::load_consortium;
 
 use crate::{
     client_options::ClientOptions,
-    export::verify_export,
+    export::{SalvageOptions, verify_export},
     files::{read_bytes, write_file},
     output::{print_json, print_line},
     report::format_report,
@@ -53,12 +53,17 @@ pub enum AuditCommand {
     },
     /// Verify the certificates, models, bundles, settings and roster of an export, without a network or an identity
     VerifyExport {
-        /// A directory from `operator export`
+        /// A directory from `operator export` or `audit salvage`
         directory: PathBuf,
         /// The cluster's root of trust
         #[arg(long, value_name = "FILE", default_value = "consortium.toml")]
         consortium: PathBuf,
+        /// Accept an export without an operator's signature, as releases up to 0.3 wrote it. It may lack rounds and files
+        #[arg(long)]
+        allow_unsigned: bool,
     },
+    /// Export whatever verifies in the directories of stopped nodes, without a network and without changing them
+    Salvage(SalvageOptions),
 }
 
 #[derive(Subcommand)]
@@ -149,8 +154,10 @@ impl AuditCommand {
             Self::VerifyExport {
                 directory,
                 consortium,
-            } => verify_export(&load_consortium(&consortium)?, &directory)
+                allow_unsigned,
+            } => verify_export(&load_consortium(&consortium)?, &directory, allow_unsigned)
                 .with_context(|| format!("the export in {} is invalid", directory.display())),
+            Self::Salvage(options) => options.run().await,
         }
     }
 }

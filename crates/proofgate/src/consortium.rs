@@ -30,7 +30,7 @@ pub enum ConsortiumCommand {
 
 #[derive(Args)]
 pub struct CreateOptions {
-    /// The outputs of `identity describe-coordinator` of 3 to 7 coordinators
+    /// The outputs of `identity describe-coordinator` of 4 or 6 coordinators
     #[arg(required = true)]
     descriptions: Vec<PathBuf>,
     /// The certificate of an operator; repeatable [default: the one in the identity directory]
@@ -39,7 +39,7 @@ pub struct CreateOptions {
     #[command(flatten)]
     floor: FloorOption,
     #[command(flatten)]
-    approvals: ApprovalOptions,
+    founding: FoundingOptions,
     /// In a round with sizes, the fewest accepted banks that share a weight [default: 3]
     #[arg(long, value_name = "COUNT")]
     class_floor: Option<u32>,
@@ -56,7 +56,7 @@ pub struct FloorOption {
 }
 
 #[derive(Args)]
-pub struct ApprovalOptions {
+pub struct FoundingOptions {
     /// The site of a founding operator, such as operator-7=2; repeatable. A site has the id of its coordinator
     #[arg(long = "admin", value_name = "OPERATOR=SITE", value_parser = parse_admin_site)]
     admin_sites: Vec<(Principal, SiteId)>,
@@ -64,12 +64,20 @@ pub struct ApprovalOptions {
     /// without --admin if every coordinator has a loopback address]
     #[arg(long, value_name = "COUNT")]
     approval_threshold: Option<u32>,
+    /// Accept 3, 5 or 7 coordinators. One hacked site can then fork the model, and one restored machine can lose receipts
+    #[arg(long)]
+    allow_odd_committee: bool,
 }
 
-impl ApprovalOptions {
+impl FoundingOptions {
     /// Returns the contents of `consortium.toml`, which is `consortium` with these options.
     pub fn format_consortium(&self, consortium: Consortium) -> anyhow::Result<String> {
         consortium.validate()?;
+        let count = consortium.coordinators.len();
+        ensure!(
+            count.is_multiple_of(2) || self.allow_odd_committee,
+            "two majorities of {count} coordinators may share only one, so one hacked site could fork the model and unmask an update, and one restored machine could lose receipts. Found the cluster with 4 or 6 coordinators, or pass --allow-odd-committee"
+        );
         let is_local = consortium.coordinators.iter().all(|member| {
             let address = member.address.parse::<SocketAddr>();
             address.is_ok_and(|it| it.ip().is_loopback())
@@ -134,7 +142,7 @@ impl CreateOptions {
         let mut consortium =
             Consortium::new(Digest(rand::random()), coordinators, operators, floor);
         consortium.class_floor = self.class_floor;
-        print_line(self.approvals.format_consortium(consortium)?.trim_end())
+        print_line(self.founding.format_consortium(consortium)?.trim_end())
     }
 }
 

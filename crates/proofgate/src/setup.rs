@@ -17,7 +17,7 @@ use proofgate_transport::{
 
 use crate::{
     authority::SignOptions,
-    consortium::{ApprovalOptions, FloorOption, to_operator_key},
+    consortium::{FloorOption, FoundingOptions, to_operator_key},
     files::{read_bytes, write_file},
     identity::{KeyOption, describe_coordinator, list_visible_entries, parse_port},
     output::print_line,
@@ -62,7 +62,7 @@ pub struct IssueOptions {
     #[command(flatten)]
     floor: FloorOption,
     #[command(flatten)]
-    approvals: ApprovalOptions,
+    founding: FoundingOptions,
 }
 
 impl SetupCommand {
@@ -183,7 +183,7 @@ impl IssueOptions {
         )?;
         let floor = self.floor.participant_floor;
         let consortium = Consortium::new(Digest(rand::random()), coordinators, operators, floor);
-        let text = self.approvals.format_consortium(consortium)?;
+        let text = self.founding.format_consortium(consortium)?;
         let authority = pki::read_certificates(&self.authority.join(CA_CERTIFICATE_FILE))?;
         for (options, certificates) in &issued {
             options.write_certificates(certificates)?;

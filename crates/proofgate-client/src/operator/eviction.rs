@@ -20,7 +20,7 @@ use proofgate_transport::{Code, Rpc};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Operator, get_unix_time_s};
-use crate::Error;
+use crate::{Error, storage};
 
 impl Operator {
     /// Revokes `evicted` and its site, whatever it does, and restarts the cluster without it. The
@@ -70,8 +70,9 @@ impl Operator {
             nonce: rand::random(),
         };
         let (consortium, committees) = (self.0.0.consortium.clone(), self.0.get_committees());
-        let mut driver =
-            Driver::new(consortium, &committees, keys, evicted, options).with_proposal(proposal);
+        let mut driver = Driver::new(consortium, &committees, keys, evicted, options)
+            .with_proposal(proposal)
+            .with_confirmed_order(storage::read_confirmed_order(self.0.get_directory())?);
         let (start, mut calls, mut failure) = (Instant::now(), FuturesUnordered::new(), None);
         loop {
             let step = driver.advance(start.elapsed());

@@ -14,7 +14,7 @@ use proofgate_transport::{Code, Endpoint, Status, call_hedged, split_into_chunks
 use tokio::time::{Instant, sleep};
 
 use super::{Operator, get_unix_time_s};
-use crate::{Error, failover::Schedule, observation::Request};
+use crate::{Error, failover::Schedule, observation::Request, run_blocking, storage};
 
 /// A coordinator checks a model, and stores it on a majority, at least this fast.
 const MIN_STORE_BYTES_PER_SECOND: f64 = 2e6;
@@ -172,7 +172,10 @@ impl Operator {
         };
         let operation = last.statement.operation.clone();
         let cause = match result {
-            Ok(()) => return Ok(operation),
+            Ok(()) => {
+                self.save_confirmed_order(attempts.id).await;
+                return Ok(operation);
+            }
             // An abort that the signers dismiss is in the chain.
             Err(Error::OperationRefused(cause))
                 if !matches!(operation, Operation::Abort { .. }) =>
@@ -202,8 +205,20 @@ impl Operator {
         let create_record = || std::future::ready(Ok(record.clone()));
         match (self.send_attempts(&mut attempts, create_record, Schedule::BULK, Operate)).await {
             // A third coordinator has logged the order itself first.
-            Ok(()) => Ok(operation),
+            Ok(()) => {
+                self.save_confirmed_order(attempts.id).await;
+                Ok(operation)
+            }
             Err(_) => Err(Error::OperationRefused(cause)),
+        }
+    }
+
+    /// Stores `id` for a later eviction. The order has taken effect, so a failure must not look like its own.
+    async fn save_confirmed_order(&self, id: Digest) {
+        let directory = self.0.get_directory().to_owned();
+        let save = move || storage::save_confirmed_order(&directory, id);
+        if let Err(error) = run_blocking(save).await {
+            tracing::warn!(%error, "the order has succeeded, but an eviction cannot check that it is kept");
         }
     }
 

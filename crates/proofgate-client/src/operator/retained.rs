@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Committee, CommitteeChain, Digest, Endorsed, Principal,
     Signed, Statement,
+    recovery::Salvage,
     state::{ClusterState, OperatorChain, Order, Transcript},
 };
 use proofgate_proto::operator::{Administration, GetRetained, Retained};
@@ -46,6 +47,21 @@ pub struct RetainedData {
 }
 
 impl RetainedData {
+    /// Returns the data of `salvage`, which has no sources. `stored_blobs` are those that have a file.
+    pub fn from_salvage(salvage: &Salvage, stored_blobs: BTreeSet<Digest>) -> Self {
+        let state = &salvage.state;
+        Self {
+            committees: Arc::new(state.committees.clone()),
+            certificates: state.certificates.clone(),
+            chain: state.operator_chain.clone(),
+            administration: state.into(),
+            announcements: salvage.announcements.clone(),
+            sources: Vec::new(),
+            quorum_error: None,
+            stored_blobs,
+        }
+    }
+
     /// Returns whether a coordinator that has answered stores `blob`.
     pub fn is_stored(&self, blob: BlobRef) -> bool {
         self.stored_blobs.contains(&blob.hash)

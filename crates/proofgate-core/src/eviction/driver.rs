@@ -77,6 +77,8 @@ pub struct Driver {
     keys: DriverKeys,
     evicted: CoordinatorId,
     proposal: Option<SignedProposal>,
+    /// The id of the last order that a majority has confirmed to this operator.
+    confirmed_order: Option<Digest>,
     options: EvictionOptions,
     /// The published rounds whose receipts or audit data the restart drops.
     lost_rounds: Vec<u64>,
@@ -120,6 +122,7 @@ impl Driver {
             keys,
             evicted,
             proposal: None,
+            confirmed_order: None,
             options,
             lost_rounds: Vec::new(),
             must_pause: false,
@@ -137,6 +140,13 @@ impl Driver {
     /// Sets the approved proposal, whose last step is the eviction. Without one, a single admin must suffice.
     pub fn with_proposal(mut self, proposal: Option<SignedProposal>) -> Self {
         self.proposal = proposal;
+        self
+    }
+
+    /// Sets the id of the last order that a majority has confirmed to this operator. A lying leader can refill empty
+    /// members with a chain without it, and they then seem to be witnesses.
+    pub fn with_confirmed_order(mut self, id: Option<Digest>) -> Self {
+        self.confirmed_order = id;
         self
     }
 
@@ -300,17 +310,24 @@ impl Driver {
         let may_lack_order = !empty.is_empty()
             && (unknown_count >= self.committee.get_majority()
                 || self.state.may_lack_order(&transcripts, unknown_count));
-        if may_lack_order && !self.options.accepts_lost_orders {
-            let last_order = self.state.operations.last();
-            return Err(EvictionError::UnknownOrders {
-                empty,
-                absent: self.list_absent(),
-                last_order: last_order.map_or("none".into(), |record| {
-                    record.description.chars().take(200).collect()
-                }),
-            });
+        let orders = self.state.operator_chain.get_orders();
+        let lacks_order =
+            (self.confirmed_order).is_some_and(|id| orders.iter().all(|it| it.statement.id != id));
+        if self.options.accepts_lost_orders || !(may_lack_order || lacks_order) {
+            return Ok(may_lack_order || lacks_order);
         }
-        Ok(may_lack_order)
+        let absent = self.list_absent();
+        let last_order = (self.state.operations.last()).map_or("none".into(), |record| {
+            record.description.chars().take(200).collect()
+        });
+        Err(match lacks_order {
+            true => EvictionError::LostOrder { absent, last_order },
+            false => EvictionError::UnknownOrders {
+                empty,
+                absent,
+                last_order,
+            },
+        })
     }
 
     /// The evicted coordinator may know the sum of a sealed round, so that is aborted only after `end_time`.

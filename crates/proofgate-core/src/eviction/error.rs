@@ -39,7 +39,15 @@ pub enum EvictionError {
         last_order: String,
     },
     #[error(
-        "no member holds every certificate up to round {round}{}; if a replaced coordinator does, copy its state as docs/membership.md describes",
+        "the members' orders lack the last one that has succeeded for this operator, and the last order that is kept is {last_order:?}{}. Put back a data directory if you can. Otherwise pass --accept-lost-orders, which pauses the cluster, and repeat the missing orders before you resume",
+        describe_absence(absent)
+    )]
+    LostOrder {
+        absent: Vec<CoordinatorId>,
+        last_order: String,
+    },
+    #[error(
+        "no member holds every certificate up to round {round}{}; if a replaced coordinator does, copy its state as docs/membership.md describes. `proofgate audit salvage` reads older data directories",
         describe_absence(absent)
     )]
     MissingCertificates {

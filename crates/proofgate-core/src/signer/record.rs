@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::Head;
 use crate::{
     Announcement, Certificate, Committee, Digest, Endorsed, Statement, encoding,
-    encoding::DecodeError,
+    encoding::DecodeError, state::Transcript,
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -119,6 +119,15 @@ impl Record {
             &self.announcement,
         ));
         [&Digest::compute(&payload).0[..], &payload, &statements].concat()
+    }
+
+    /// Returns the statements in the record that a majority has signed.
+    pub fn to_transcript(&self) -> Transcript {
+        Transcript {
+            committee_changes: Vec::from_iter(self.committee_change.as_deref().cloned()),
+            certificates: Vec::from_iter(self.predecessor.clone()),
+            ..Transcript::default()
+        }
     }
 
     /// Decodes the output of [`Self::encode`], which the rest of a longer record may follow.

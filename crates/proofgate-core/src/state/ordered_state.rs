@@ -43,7 +43,7 @@ impl OrderedState {
     }
 
     /// Does the same as [`Self::replay`], and passes the result after each order to `visit`.
-    pub(super) fn replay_each(
+    pub(crate) fn replay_each(
         consortium: &Consortium,
         committees: &CommitteeChain,
         orders: &[Arc<Signed<Order>>],

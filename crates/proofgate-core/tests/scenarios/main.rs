@@ -25,6 +25,7 @@ mod retention;
 mod revocations;
 mod round_orders;
 mod rounds;
+mod salvage;
 mod signatures;
 mod signer;
 mod snapshots;

@@ -252,9 +252,7 @@ impl Segment {
 
     /// Returns the header in `slot`, if its prefix is intact.
     pub fn read_header(&self, slot: u64) -> io::Result<Option<Header>> {
-        let prefix = self.read_record(slot, 0..PREFIX_BYTES)?;
-        let encoded = &prefix[1..=usize::from(prefix[0])];
-        Ok(encoding::decode_versioned(FORMAT_VERSION, encoded).ok())
+        Ok(decode_prefix(&self.read_record(slot, 0..PREFIX_BYTES)?))
     }
 
     /// Returns `range` of the payload in `slot`, unchecked.
@@ -274,6 +272,10 @@ impl Segment {
     fn get_position(&self, slot: u64, offset: usize) -> u64 {
         slot * self.layout.get_record_length() as u64 + offset as u64
     }
+}
+
+pub(super) fn decode_prefix(prefix: &[u8]) -> Option<Header> {
+    encoding::decode_versioned(FORMAT_VERSION, &prefix[1..=usize::from(prefix[0])]).ok()
 }
 
 /// Returns the first pages of the record of `commit`.

@@ -57,10 +57,10 @@ pub struct BodyStore {
 
 /// The name of a segment: `<round>-<proof length>-<payload length>.<kind>`. A segment of proofs holds the start of each body.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct SegmentName {
+pub(super) struct SegmentName {
     round: u64,
     proof_length: usize,
-    payload_length: usize,
+    pub payload_length: usize,
 }
 
 impl BodyStore {
@@ -446,7 +446,7 @@ impl BodyStore {
 }
 
 impl SegmentName {
-    fn parse(file_name: &str) -> Option<Self> {
+    pub fn parse(file_name: &str) -> Option<Self> {
         let mut fields = file_name.split_once('.')?.0.split('-');
         Some(Self {
             round: fields.next()?.parse().ok()?,

@@ -298,6 +298,11 @@ impl BlobFiles {
         .await
     }
 
+    /// Lets the next collection delete those of `blobs` that it finds unreferenced.
+    pub fn mark_garbage(&self, blobs: &[BlobRef]) {
+        (self.garbage.lock()).extend(blobs.iter().flat_map(|blob| self.get_paths(blob.hash)));
+    }
+
     /// Deletes the files among `file_names` that this call and the previous one both find unreferenced.
     /// A whole round lies between two calls, so a blob whose log entry is still on its way survives.
     /// A file that cannot be deleted stops nothing; its error is returned at the end.

@@ -66,6 +66,8 @@ pub(super) struct BlobStore {
     cache: BlobCache,
     writers: Arc<Semaphore>,
     pins: Mutex<HashMap<Digest, BlobPin>>,
+    /// The number of ended rounds and the public blobs of the stored state, until the first collection.
+    initial_blobs: Mutex<Option<(u64, Vec<BlobRef>)>>,
     pub load: StreamLoad,
 }
 
@@ -77,7 +79,15 @@ impl BlobStore {
     ) -> anyhow::Result<Arc<Self>> {
         let monitor = node.monitor.clone();
         let raise_alarm = move |message| monitor.raise_alarm("corrupt_blob", message);
+        let initial_blobs = {
+            let state = replica.applied.read();
+            (
+                state.certificates.len() as u64,
+                state.list_public_blobs().collect(),
+            )
+        };
         Ok(Arc::new(Self {
+            initial_blobs: Mutex::new(Some(initial_blobs)),
             files: BlobFiles::open(&node.config.data_directory, raise_alarm)?,
             applied: replica.applied.clone(),
             node,
@@ -440,6 +450,13 @@ impl BlobStore {
             )
         };
         if certified > collected_at {
+            // A whole round has passed in this coordinator's absence, as between two collections. So what has
+            // expired meanwhile is deleted before the missed rounds are copied, and the disk never holds both.
+            if let Some((initial_count, blobs)) = self.initial_blobs.lock().take()
+                && certified >= initial_count + 2
+            {
+                self.files.mark_garbage(&blobs);
+            }
             let files = self.files.clone();
             // A retry within the round would delete the blobs whose log entries are on their way.
             let collect = move || files.collect_garbage(&file_names, &referenced);

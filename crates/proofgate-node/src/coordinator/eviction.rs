@@ -12,7 +12,7 @@ use std::{
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
     process::Command,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::SeqCst},
     time::Duration,
 };
 
@@ -60,7 +60,7 @@ use crate::{
     schema,
 };
 
-const SUSPENSION_FILE_NAME: &str = "suspended-state";
+pub(super) const SUSPENSION_FILE_NAME: &str = "suspended-state";
 const FORMAT_VERSION: u8 = 1;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(60);
@@ -91,8 +91,7 @@ pub(super) fn load_suspended_state(
         if !path.try_exists()? {
             return anyhow::Ok(None);
         }
-        let state: ClusterState =
-            schema::ClusterState::decode_versioned(FORMAT_VERSION, fs::read(&path)?.into())?;
+        let state = decode_suspended_state(fs::read(&path)?.into())?;
         check_cluster(node, &state)?;
         let responder = Responder {
             consortium: &node.consortium,
@@ -130,6 +129,13 @@ pub async fn suspend_coordinator(config_path: &Path) -> anyhow::Result<()> {
 /// Returns the epoch of the order record. A data directory that was absent during that eviction has no trace of it.
 pub(super) fn get_recorded_epoch(signer: &StoredSigner) -> u32 {
     (signer.summarize_record().order_record).map_or(0, |record| record.get_epoch())
+}
+
+pub(super) fn decode_suspended_state(bytes: Bytes) -> anyhow::Result<ClusterState> {
+    Ok(schema::ClusterState::decode_versioned(
+        FORMAT_VERSION,
+        bytes,
+    )?)
 }
 
 fn store_suspended_state(node: &Node, state: &ClusterState) -> io::Result<()> {
@@ -494,6 +500,10 @@ impl Evictor {
         // Once an upgrade has replaced the file, `current_exe` returns a path that does not exist.
         let binary = env::current_exe()?;
         self.must_restart.notified().await;
+        // The new process would not know of the signal. The next start goes on with the eviction.
+        if self.node.has_stop_signal.load(SeqCst) {
+            return std::future::pending().await;
+        }
         tracing::warn!("restarting for an eviction");
         let error = Command::new(binary).args(env::args_os().skip(1)).exec();
         Err(error).context("cannot restart the process; start it again")

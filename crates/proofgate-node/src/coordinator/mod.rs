@@ -34,6 +34,7 @@ mod rejoin;
 mod retained;
 mod revocation;
 mod round_reads;
+mod salvage;
 mod signing;
 mod status;
 mod suspended_reads;
@@ -71,7 +72,9 @@ use self::{
     signing::{LocalSigner, StoredSigner},
     status::StatusReporter,
 };
-pub use self::{eviction::suspend_coordinator, signing::create_wrapping_key};
+pub use self::{
+    eviction::suspend_coordinator, salvage::SalvagedFiles, signing::create_wrapping_key,
+};
 use crate::{
     NodeConfig,
     history::History,

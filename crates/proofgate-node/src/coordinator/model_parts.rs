@@ -81,7 +81,7 @@ impl<'a> ModelParts<'a> {
 pub(super) struct TrainedFile {
     reader: BufReader<File>,
     range_lengths: Vec<u64>,
-    frozen_hash: Digest,
+    pub frozen_hash: Digest,
     pub frozen_path: PathBuf,
 }
 

@@ -51,7 +51,7 @@ impl OrderFile {
                 tracing::warn!(path = %path.display(), "the file is damaged, and is written again from the log");
                 return Ok(None);
             };
-            let record: Arc<OrderRecord> = encoding::decode_versioned(FORMAT_VERSION, payload)?;
+            let record = decode_order_record(payload)?;
             let first_order = record.get_orders().first();
             let found_id = first_order.map_or(cluster_id, |order| order.statement.cluster_id);
             ensure!(
@@ -94,6 +94,11 @@ impl OrderFile {
         }
         Ok(())
     }
+}
+
+/// Decodes what follows the checksum in the file.
+pub(super) fn decode_order_record(payload: &[u8]) -> anyhow::Result<Arc<OrderRecord>> {
+    Ok(encoding::decode_versioned(FORMAT_VERSION, payload)?)
 }
 
 fn write_record(path: &Path, record: &OrderRecord) -> io::Result<()> {

@@ -8,7 +8,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Instant,
 };
@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Committee, CoordinatorId, Principal, PublicKey, Signed,
     closing::RoundPacer,
+    recovery::SealHistory,
     signer::{Denial, OrderRecord, Record, RecordSummary, Signer, SignerKeys, SubsetKey, Unsynced},
     state::{ClusterState, Subject},
     timeouts::RETRY_DELAY,
@@ -39,7 +40,7 @@ use crate::{
 };
 
 const KEY_FILE_NAME: &str = "wrapping.key";
-const RECORD_FILE_NAME: &str = "signer-record";
+pub(super) const RECORD_FILE_NAME: &str = "signer-record";
 /// The key file's prefix tells a key that has no record yet from one whose record is lost.
 const NEW_KEY_PREFIX: &str = "proofgate-wrapping-key-v1 ";
 const RECORDED_KEY_PREFIX: &str = "proofgate-wrapping-key-v2 ";
@@ -90,8 +91,8 @@ pub(super) struct StoredSigner {
     write_turn: Arc<tokio::sync::Mutex<()>>,
     /// The number of certificates and committee changes whose log entries no crash can undo.
     synced_history_length: AtomicUsize,
-    /// The signer has sealed no later round. It changes only while `signer` is locked.
-    last_sealed_round: AtomicU64,
+    /// It changes only while `signer` is locked.
+    seals: Mutex<SealHistory>,
     pacer: Mutex<RoundPacer>,
     /// The origin of the pacer's time.
     opened_at: Instant,
@@ -130,24 +131,15 @@ impl StoredSigner {
             wrapping_key,
         };
         let wrapping_key = PublicKey(keys.wrapping_key.get_public_key());
-        let stored_round = Some(record.first_unsealed_round).filter(|&round| round > 0);
+        let stored_round = record.first_unsealed_round;
         let signer =
             Signer::new(keys, &node.consortium, record).with_order_record(order_file.get_stored());
-        // A record of release 0.3 says nothing of earlier rounds, and none was kept before the charter.
-        let (round, is_sealed) = signer.get_seal_state();
-        let charter = node.consortium.get_charter();
-        let first_round = charter.map_or(u64::MAX, |charter| charter.first_round);
-        let first_unsealed_round = (stored_round.unwrap_or(round))
-            .max(if is_sealed {
-                round.saturating_add(1)
-            } else {
-                0
-            })
-            .max(first_round);
+        let charter_round = node.consortium.get_charter().map(|it| it.first_round);
+        let seals = SealHistory::new(stored_round, signer.get_seal_state(), charter_round);
         Ok(Self {
             wrapping_key,
             signer: Mutex::new(signer),
-            last_sealed_round: first_unsealed_round.saturating_sub(1).into(),
+            seals: Mutex::new(seals),
             file,
             order_file,
             synced_revision: Mutex::new(None),
@@ -170,16 +162,14 @@ impl StoredSigner {
     fn run_step<T>(&self, step: impl FnOnce(&mut Signer) -> T) -> T {
         let mut signer = self.signer.lock();
         let output = step(&mut signer);
-        if let (round, true) = signer.get_seal_state() {
-            self.last_sealed_round.fetch_max(round, Relaxed);
-        }
+        self.seals.lock().record_step(signer.get_seal_state());
         output
     }
 
     /// Returns whether the signer has moved past `round`, and is certain that it has not sealed it.
     fn has_left_unsealed(&self, round: u64) -> bool {
         let signer = self.signer.lock();
-        self.last_sealed_round.load(Relaxed) < round && round < signer.get_seal_state().0
+        (self.seals.lock()).has_left_unsealed(round, signer.get_seal_state().0)
     }
 
     fn find_unsynced_orders(&self) -> Option<Arc<OrderRecord>> {
@@ -191,11 +181,9 @@ impl StoredSigner {
         let mut synced_revision = self.synced_revision.lock();
         if *synced_revision < Some(revision) {
             failpoint::check_disk_space("record_write")?;
-            // `run_step` has noted every seal that `record` covers. Without a charter, no round is known.
+            // `run_step` has noted every seal that `record` covers.
             let mut record = record.clone();
-            let last_sealed_round = self.last_sealed_round.load(Relaxed);
-            let is_known = last_sealed_round < u64::MAX - 1;
-            record.first_unsealed_round = if is_known { last_sealed_round + 1 } else { 0 };
+            record.first_unsealed_round = self.seals.lock().to_stored();
             self.file.write_all_at(&record.encode(), 0)?;
             self.file.sync_data()?;
             failpoint::trigger("record_synced");

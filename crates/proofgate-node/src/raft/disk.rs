@@ -1,4 +1,4 @@
-//! Decides at start-up which stored log, if any, a coordinator may vote with.
+//! Reads a coordinator's stored logs at start-up, and opens the one that [`select_log`] chooses.
 //!
 //! The log in use lies in `raft`, and every other in `raft.set-aside-*`. Nothing here deletes or
 //! overwrites a log or its write counter, so a log that comes back intact is used again.
@@ -18,6 +18,7 @@ use openraft::{
 };
 use proofgate_core::{
     CoordinatorId,
+    recovery::{LogChoice, LogSummary, select_log},
     state::{ClusterState, Restart},
 };
 use proofgate_proto::get_endpoint;
@@ -50,8 +51,8 @@ pub(super) struct Disk {
     pub voters: Vec<Endpoint>,
 }
 
-/// Storage that holds every write that it has acknowledged. Reading it changes no file.
-struct IntactDisk {
+/// Storage that can be read, and may have lost writes. Reading it changes no file.
+struct StoredDisk {
     directory: PathBuf,
     counter: WriteCounter,
     log: StoredLog,
@@ -124,8 +125,8 @@ impl Disk {
     }
 }
 
-impl IntactDisk {
-    fn read(node: &Node, directory: &Path, epoch: u32) -> Result<Self, OpenError> {
+impl StoredDisk {
+    fn read(node: &Node, directory: &Path) -> Result<Self, OpenError> {
         let describe = |subject: &'static str| {
             move |error| match error {
                 OpenError::Unusable(cause) => OpenError::Unusable(format!("{subject}: {cause}")),
@@ -137,26 +138,8 @@ impl IntactDisk {
         let position = log.get_metadata().position;
         let counter = WriteCounter::open(&node.config.identity_directory, position.raft_id)
             .map_err(describe("write counter"))?;
-        if position.write_count < counter.get_count() {
-            return Err(OpenError::Unusable(format!(
-                "the log of Raft id {} has {} writes; its write counter has {}",
-                position.raft_id,
-                position.write_count,
-                counter.get_count()
-            )));
-        }
         let state_machine = StateMachine::open(SnapshotStore::new(directory), &node.consortium)
             .map_err(describe("snapshot"))?;
-        if log.get_metadata().last_purged > state_machine.get_meta().last_log_id {
-            return Err(OpenError::Unusable(
-                "the snapshot is older than the start of the log".into(),
-            ));
-        }
-        let is_empty =
-            log.get_last_log_id().is_none() && state_machine.get_meta().last_log_id.is_none();
-        if !is_empty && state_machine.applied.read().get_epoch() < epoch {
-            return Err(OpenError::Unusable(format!("it predates eviction {epoch}")));
-        }
         Ok(Self {
             directory: directory.to_owned(),
             counter,
@@ -165,16 +148,17 @@ impl IntactDisk {
         })
     }
 
-    /// Any intact disk is safe to use. One that votes, by its own log, can restore a majority, and
-    /// among those the most recent has replaced the others.
-    fn get_rank(&self) -> (bool, Option<LogId>) {
-        let (meta, raft_id) = (self.state_machine.get_meta(), self.counter.raft_id);
-        (
-            self.get_membership()
-                .voter_ids()
-                .any(|voter| voter == raft_id),
-            self.log.get_last_log_id().max(meta.last_log_id),
-        )
+    fn to_summary(&self) -> LogSummary<LogId> {
+        let metadata = self.log.get_metadata();
+        LogSummary {
+            write_count: metadata.position.write_count,
+            counted_write_count: self.counter.get_count(),
+            last_purged: metadata.last_purged,
+            last_in_snapshot: self.state_machine.get_meta().last_log_id,
+            last_in_log: self.log.get_last_log_id(),
+            epoch: self.state_machine.applied.read().get_epoch(),
+            is_voter: (self.get_membership().voter_ids()).any(|id| id == self.counter.raft_id),
+        }
     }
 
     fn get_membership(&self) -> Membership<u64, DiskOwner> {
@@ -207,7 +191,7 @@ impl IntactDisk {
 }
 
 /// Moves the best intact storage, or else an empty one, to the directory `raft`.
-fn select_disk(node: &Node, min_epoch: u32) -> anyhow::Result<IntactDisk> {
+fn select_disk(node: &Node, min_epoch: u32) -> anyhow::Result<StoredDisk> {
     let (data_directory, directory) = (&node.config.data_directory, get_directory(node));
     retry_while_full(|| prepare_directory(data_directory))?;
     let restart = load_restart(node)?;
@@ -223,23 +207,32 @@ fn select_disk(node: &Node, min_epoch: u32) -> anyhow::Result<IntactDisk> {
         set_disk_aside(node)?;
         retry_while_full(|| create_storage(node, raft_id, Some(restart)))?;
     }
-    let spare = list_file_names(data_directory)?
+    let spares = list_file_names(data_directory)?
         .into_iter()
         .filter(|name| name.starts_with(SET_ASIDE_PREFIX))
-        .filter_map(|name| IntactDisk::read(node, &data_directory.join(name), epoch).ok())
-        .max_by_key(IntactDisk::get_rank);
-    match (IntactDisk::read(node, &directory, epoch), &spare) {
-        (Err(OpenError::Failed(error)), _) => return Err(error),
-        (Ok(current), Some(spare)) if current.get_rank() < spare.get_rank() => {
-            tracing::info!(path = %spare.directory.display(), "using a log that was set aside");
-        }
-        (Ok(current), _) => return Ok(current),
+        .filter_map(|name| StoredDisk::read(node, &data_directory.join(name)).ok());
+    let (paths, spares): (Vec<_>, Vec<_>) = spares
+        .map(|it| (it.directory.clone(), it.to_summary()))
+        .unzip();
+    let current = match StoredDisk::read(node, &directory) {
+        Err(OpenError::Failed(error)) => return Err(error),
+        Err(OpenError::Unusable(cause)) => Err(cause),
+        Ok(current) => Ok(current),
+    };
+    let summary = current.as_ref().ok().map(StoredDisk::to_summary);
+    let spare = match select_log(summary, &spares, epoch) {
+        LogChoice::Current => return current.map_err(anyhow::Error::msg),
+        LogChoice::Spare(index) => Some(&paths[index]),
+        LogChoice::Empty => None,
+    };
+    let check = current.and_then(|it| it.to_summary().check(epoch).map_err(|it| it.to_string()));
+    match (check, spare) {
+        (Ok(()), _) => tracing::info!(path = ?spare, "using a log that was set aside"),
         // A coordinator that joins later starts without a log.
-        (Err(OpenError::Unusable(_)), None)
-            if !is_founder(node) && !has_had_log(&node.config.identity_directory)? => {}
-        (Err(OpenError::Unusable(cause)), _) => {
-            let source = spare.as_ref().map_or("an empty log".into(), |spare| {
-                format!("the log in {}", spare.directory.display())
+        (Err(_), None) if !is_founder(node) && !has_had_log(&node.config.identity_directory)? => {}
+        (Err(cause), _) => {
+            let source = spare.map_or("an empty log".into(), |spare| {
+                format!("the log in {}", spare.display())
             });
             node.monitor
                 .raise_alarm("disk_replaced", format!("rejoining with {source}: {cause}"));
@@ -247,13 +240,15 @@ fn select_disk(node: &Node, min_epoch: u32) -> anyhow::Result<IntactDisk> {
     }
     set_disk_aside(node)?;
     match spare {
-        Some(spare) => move_directory(&spare.directory, &directory)?,
+        Some(spare) => move_directory(spare, &directory)?,
         None => {
             let raft_id = rand::random::<u64>() | REJOINED_BIT;
             retry_while_full(|| create_storage(node, raft_id, None))?;
         }
     }
-    Ok(IntactDisk::read(node, &directory, epoch)?)
+    let disk = StoredDisk::read(node, &directory)?;
+    disk.to_summary().check(epoch)?;
+    Ok(disk)
 }
 
 fn is_founder(node: &Node) -> bool {

@@ -293,14 +293,18 @@ impl LogStore {
     }
 }
 
+pub(super) fn decode_record(payload: &Bytes) -> Result<Record, OpenError> {
+    Ok(match payload.first() {
+        Some(&log_v2::FORMAT_VERSION) => log_v2::decode_record(payload)?,
+        _ => schema::Record::decode_versioned(FORMAT_VERSION, payload.clone())?,
+    })
+}
+
 fn replay_records(payloads: &[Bytes]) -> Result<Log, OpenError> {
     let (mut metadata, mut entries, mut byte_count) = (None, BTreeMap::new(), 0);
     let peer_claims = Arc::<PeerClaims>::default();
     for payload in payloads {
-        let record = match payload.first() {
-            Some(&log_v2::FORMAT_VERSION) => log_v2::decode_record(payload)?,
-            _ => schema::Record::decode_versioned(FORMAT_VERSION, payload.clone())?,
-        };
+        let record = decode_record(payload)?;
         metadata = Some(record.metadata);
         (record.peer_claims.into_iter())
             .for_each(|(id, claim)| peer_claims.record_claim(id, claim));

@@ -109,6 +109,29 @@ impl RecordFile {
     }
 }
 
+/// Returns the payload of each record in `bytes`, and whether it is intact. Reading continues after any damage.
+pub(super) fn scan_records(bytes: &[u8]) -> Vec<(&[u8], bool)> {
+    const HEADER_BYTES: usize = size_of::<u64>() + size_of::<Digest>();
+    let (mut payloads, mut unread) = (Vec::new(), bytes);
+    while unread.iter().any(|&byte| byte != 0) {
+        if let Some((payload, rest)) = split_record(unread) {
+            payloads.push((payload, true));
+            unread = rest;
+            continue;
+        }
+        let next_offset =
+            (1..unread.len()).find(|&offset| split_record(&unread[offset..]).is_some());
+        let (damaged, rest) = unread.split_at(next_offset.unwrap_or(unread.len()));
+        // Zeros follow the last record, so only its stated length tells where it ends.
+        let stated_end = (damaged.first_chunk().filter(|_| rest.is_empty()))
+            .map(|length| (u64::from_le_bytes(*length) as usize).saturating_add(size_of::<u64>()));
+        let payload = damaged.get(HEADER_BYTES..stated_end.unwrap_or(damaged.len()));
+        payloads.push((payload.unwrap_or_default(), false));
+        unread = rest;
+    }
+    payloads
+}
+
 fn encode_records(payloads: &[impl AsRef<[u8]>]) -> Vec<u8> {
     let records = payloads.iter().map(|it| encode_record(it.as_ref()));
     Vec::from_iter(records).concat()
@@ -152,6 +175,12 @@ mod tests {
                 fs::write(&path, damaged).unwrap();
                 let found = RecordFile::read_payloads(&path).unwrap();
                 assert_eq!(found, payloads[..intact_count], "offset {offset}");
+            }
+            let scanned = scan_records(&flipped);
+            assert_eq!(scanned.len(), payloads.len(), "offset {offset}");
+            for (index, (payload, is_intact)) in scanned.into_iter().enumerate() {
+                assert_eq!(is_intact, index != intact_count, "offset {offset}");
+                assert!(!is_intact || payload == payloads[index], "offset {offset}");
             }
         }
     }

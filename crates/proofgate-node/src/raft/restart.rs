@@ -40,12 +40,16 @@ pub(crate) fn load_restart(node: &Node) -> anyhow::Result<Option<Restart>> {
         let Ok(payload) = verify_checksum(&bytes) else {
             return Ok(None);
         };
-        let restart: Restart =
-            schema::Restart::decode_versioned(FORMAT_VERSION, bytes.slice_ref(payload))?;
+        let restart = decode_restart(bytes.slice_ref(payload))?;
         check_cluster(node, &ClusterState::decode(restart.state.clone())?)?;
         Ok(Some(restart))
     };
     load().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Decodes what follows the checksum in the file.
+pub(crate) fn decode_restart(payload: Bytes) -> anyhow::Result<Restart> {
+    Ok(schema::Restart::decode_versioned(FORMAT_VERSION, payload)?)
 }
 
 /// Refuses a stored `state` of another cluster, as on a wrong volume.

@@ -37,6 +37,14 @@ impl StateMachine {
         consortium: &Consortium,
     ) -> Result<Self, OpenError> {
         let stored = snapshots.load()?;
+        Ok(Self::new(snapshots, consortium, stored))
+    }
+
+    pub(super) fn new(
+        snapshots: SnapshotStore,
+        consortium: &Consortium,
+        stored: Option<(SnapshotMeta, StoredState)>,
+    ) -> Self {
         let mut state_machine = Self {
             applied: Arc::new(AppliedState::new(ClusterState::new(consortium), 0)),
             meta: SnapshotMeta::default(),
@@ -47,7 +55,7 @@ impl StateMachine {
         if let Some((meta, state)) = stored {
             state_machine.restore(meta, state);
         }
-        Ok(state_machine)
+        state_machine
     }
 
     fn restore(&mut self, meta: SnapshotMeta, state: StoredState) {

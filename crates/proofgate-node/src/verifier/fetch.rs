@@ -196,6 +196,7 @@ mod tests {
         );
         blocklist.insert(holder);
         Node {
+            has_stop_signal: Default::default(),
             config: Default::default(),
             consortium: Consortium::new(Digest::default(), Vec::new(), Vec::new(), 1),
             principal,

@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
+use bytes::Bytes;
 use proofgate_core::{
     BlobRef, Certificate, Committee, Digest, Endorsed, ModelState, Signed, Statement, encoding,
     state::Order,
@@ -32,6 +33,7 @@ pub const SIZES_FILE: &str = "sizes.csv";
 pub const OPERATIONS_FILE: &str = "operations.json";
 pub const MODELS_DIRECTORY: &str = "models";
 pub const AUDITS_DIRECTORY: &str = "audits";
+const UNLINKED_DIRECTORY: &str = "unlinked";
 const STAGING_DIRECTORY: &str = ".staging";
 /// A staged file with this name stands for the removal of [`SIZES_FILE`].
 const NO_SIZES_FILE: &str = "no-sizes";
@@ -80,6 +82,21 @@ impl Index {
             &self.model_rounds,
             &self.audit_rounds,
         )))
+    }
+
+    /// Describes the published rounds for which `is_expected` holds and that have no bundle, if there are any.
+    pub fn describe_missing_bundles(&self, is_expected: impl Fn(u64) -> bool) -> Option<String> {
+        let published = (self.certificates.iter().map(|signed| &signed.statement))
+            .filter(|certificate| certificate.get_publication().is_some());
+        let is_missing = |round| is_expected(round) && !self.audit_rounds.contains(&round);
+        let rounds = Vec::from_iter(published.map(|it| (it.round, is_missing(it.round))));
+        let runs = rounds.chunk_by(|first, second| first.1 == second.1);
+        let ranges = Vec::from_iter(runs.filter_map(|run| match run {
+            [(round, true)] => Some(format!("round {round}")),
+            [(first, true), .., (last, _)] => Some(format!("rounds {first} to {last}")),
+            _ => None,
+        }));
+        (!ranges.is_empty()).then(|| format!("the audit bundles of {}", ranges.join(", ")))
     }
 
     pub fn find_certificate(&self, round: u64) -> Option<&Certificate> {
@@ -164,6 +181,20 @@ impl ExportDirectory<'_> {
         read_bytes(&self.get_path(name))
     }
 
+    /// Returns the contents of the staged and of the exported file `name`, as far as they can be read.
+    /// A staged file is deleted once the caller asks for the next, so that it replaces nothing.
+    pub fn list_copies(self, name: &str) -> impl Iterator<Item = Vec<u8>> + use<> {
+        let (staged, exported) = (self.get_staged_path(name), self.get_path(name));
+        let first = read_bytes(&staged).ok();
+        first.into_iter().chain(
+            std::iter::once_with(move || {
+                _ = fs::remove_file(staged);
+                read_bytes(&exported).ok()
+            })
+            .flatten(),
+        )
+    }
+
     pub fn read_json<T: DeserializeOwned>(self, name: &str) -> anyhow::Result<T> {
         serde_json::from_slice(&self.read_file(name)?)
             .with_context(|| self.get_path(name).display().to_string())
@@ -206,6 +237,15 @@ impl ExportDirectory<'_> {
 
     pub fn stage_file(self, name: &str, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
         write_file(&self.get_staged_path(name), contents)
+    }
+
+    /// Writes the model after `round`, whose certificate the index cannot link, and returns its path. It is no part
+    /// of the export.
+    pub fn write_unlinked_model(self, round: u64, files: &[Bytes; 2]) -> anyhow::Result<PathBuf> {
+        let paths = get_model_names(round).map(|name| self.0.join(UNLINKED_DIRECTORY).join(name));
+        (paths.iter().zip(files)).try_for_each(|(path, bytes)| write_file(path, bytes))?;
+        let [model_path, _] = paths;
+        Ok(model_path)
     }
 
     /// Stages [`SIZES_FILE`], or its removal.

@@ -7,16 +7,15 @@ use std::{
 };
 
 use proofgate_client::{
-    Error, RetainedData, Session,
-    audit::{self, AuditBundle},
+    RetainedData,
+    audit::{self, AuditBundle, PublishedData},
 };
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Consortium, Digest, Endorsed, ModelState,
     state::{Operation, find_due_replacement},
 };
 
-use super::{layout::*, read::find_initial_state};
-use crate::files::read_bytes;
+use super::{layout::*, read::find_initial_state, source::Source};
 
 /// A round, and a description of its data that is missing.
 pub type Omission = (u64, String);
@@ -24,40 +23,34 @@ pub type Omission = (u64, String);
 /// The rounds with a model, those with a bundle, and the hashes of the files that no certificate names.
 pub type RoundListing = (BTreeSet<u64>, BTreeSet<u64>, BTreeMap<String, Digest>);
 
-pub struct RoundFiles<'a> {
-    session: &'a Session,
+pub struct RoundFiles<'a, S> {
+    pub source: S,
     consortium: &'a Consortium,
     directory: ExportDirectory<'a>,
     /// The hashes in the previous manifest.
     known_hashes: BTreeMap<String, Digest>,
     /// The hashes of the files that this export has checked, staged or not.
     checked_hashes: BTreeMap<String, Digest>,
-    /// Whether the coordinators have stopped answering, so that each further download would time out.
-    pub has_timed_out: bool,
-    /// Whether the download of a blob that no coordinator has listed has timed out.
-    has_unlisted_timed_out: bool,
 }
 
-impl<'a> RoundFiles<'a> {
+impl<'a, S: Source> RoundFiles<'a, S> {
     pub fn new(
-        session: &'a Session,
+        source: S,
         consortium: &'a Consortium,
         directory: ExportDirectory<'a>,
         previous: Option<&Index>,
     ) -> Self {
         let manifest = previous.and_then(|index| index.manifest.as_ref());
         Self {
-            session,
+            source,
             consortium,
             directory,
             known_hashes: manifest.map_or_else(BTreeMap::new, |it| it.statement.files.clone()),
             checked_hashes: BTreeMap::new(),
-            has_timed_out: false,
-            has_unlisted_timed_out: false,
         }
     }
 
-    /// Stages what the cluster retains and the export lacks: the latest model first, and the bundles last.
+    /// Stages what the source retains and the export lacks: the latest model first, and the bundles last.
     /// It fails only if it cannot write.
     pub async fn export_rounds(
         &mut self,
@@ -103,11 +96,10 @@ impl<'a> RoundFiles<'a> {
             }
         }
         for (round, state, is_due) in models {
-            if let Err(error) = self.export_model(retained, round, state, is_due).await?
-                && (is_due || is_model_stored(retained, state))
-            {
-                omissions.insert((round, format!("the model of round {round}: {error}")));
-            }
+            omissions.extend(
+                self.export_round_model(retained, round, state, is_due)
+                    .await?,
+            );
         }
         for (certificate, announcement, is_due) in rounds {
             let omission =
@@ -178,27 +170,11 @@ impl<'a> RoundFiles<'a> {
         Ok((model_rounds, audit_rounds, hashes))
     }
 
-    /// Returns the contents of the staged and of the exported file `name`, as far as they can be read.
-    /// A staged file is deleted once the caller asks for the next, so that it replaces nothing.
-    fn list_copies(&self, name: &str) -> impl Iterator<Item = Vec<u8>> + use<> {
-        let (staged, exported) = (
-            self.directory.get_staged_path(name),
-            self.directory.get_path(name),
-        );
-        let first = read_bytes(&staged).ok();
-        first.into_iter().chain(
-            std::iter::once_with(move || {
-                _ = std::fs::remove_file(staged);
-                read_bytes(&exported).ok()
-            })
-            .flatten(),
-        )
-    }
-
     /// Returns whether the export has `blob` as the file `name`.
     fn check_model_file(&mut self, name: &str, blob: BlobRef) -> bool {
         if !self.checked_hashes.contains_key(name)
-            && let Some(bytes) = (self.list_copies(name)).find(|it| BlobRef::compute(it) == blob)
+            && let Some(bytes) =
+                (self.directory.list_copies(name)).find(|it| BlobRef::compute(it) == blob)
         {
             self.checked_hashes
                 .insert(name.to_owned(), Digest::compute(&bytes));
@@ -214,7 +190,7 @@ impl<'a> RoundFiles<'a> {
     ) -> Option<AuditBundle> {
         let name = get_bundle_name(certificate.round);
         let expected = (self.checked_hashes.get(&name)).or(self.known_hashes.get(&name));
-        let (hash, bundle) = self.list_copies(&name).find_map(|bytes| {
+        let (hash, bundle) = self.directory.list_copies(&name).find_map(|bytes| {
             let (hash, bundle) = (Digest::compute(&bytes), AuditBundle::decode(&bytes).ok()?);
             let verified = &retained.certificates;
             let is_intact = bundle.certificates.last()?.statement == *certificate
@@ -233,51 +209,53 @@ impl<'a> RoundFiles<'a> {
         Ok(())
     }
 
-    /// Runs `download` unless it would fail slowly. What is due is requested even if nobody has listed it.
-    async fn run_download<T>(
+    /// Stages `state` as the model after `round`. Its absence is an omission if it is due or listed as stored.
+    pub async fn export_round_model(
         &mut self,
         retained: &RetainedData,
-        blobs: &[BlobRef],
+        round: u64,
+        state: ModelState,
         is_due: bool,
-        download: impl Future<Output = Result<T, Error>>,
-    ) -> Result<T, Error> {
-        if self.has_timed_out {
-            return Err(Error::NotFound("an earlier download has timed out".into()));
-        }
-        let unlisted = blobs.iter().find(|&&blob| !retained.is_stored(blob));
-        if let Some(blob) = unlisted
-            && (!is_due || retained.quorum_error.is_some() || self.has_unlisted_timed_out)
-        {
-            let message = format!("no coordinator that answers stores blob {}", blob.hash);
-            return Err(Error::NotFound(message));
-        }
-        let result = download.await;
-        if let Err(Error::Timeout { .. }) = result {
-            self.has_timed_out = unlisted.is_none();
-            self.has_unlisted_timed_out |= unlisted.is_some();
-        }
-        result
+    ) -> anyhow::Result<Option<Omission>> {
+        let result = self.export_model(retained, round, state, is_due).await?;
+        let error = (result.err()).filter(|_| is_due || is_model_stored(retained, state));
+        Ok(error.map(|error| (round, format!("the model of round {round}: {error}"))))
     }
 
-    /// The outer error is that of a write, and the inner one that of a download.
+    /// The outer error is that of a write, and the inner one that of the source.
     async fn export_model(
         &mut self,
         retained: &RetainedData,
         stem: impl Display,
         state: ModelState,
         is_due: bool,
-    ) -> anyhow::Result<Result<(), Error>> {
+    ) -> anyhow::Result<anyhow::Result<()>> {
         for (name, blob) in list_model_files(stem, state) {
             if self.check_model_file(&name, blob) {
                 continue;
             }
-            let download = self.session.download(&retained.sources, blob);
-            match self.run_download(retained, &[blob], is_due, download).await {
+            match self.source.read_blob(retained, blob, is_due).await {
                 Ok(bytes) => self.stage_file(name, &bytes)?,
                 Err(error) => return Ok(Err(error)),
             }
         }
         Ok(Ok(()))
+    }
+
+    async fn read_published_data(
+        &mut self,
+        retained: &RetainedData,
+        [participants, aggregate, model, optimizer_state]: [BlobRef; 4],
+        is_due: bool,
+    ) -> anyhow::Result<PublishedData> {
+        let source = &mut self.source;
+        Ok(PublishedData {
+            participants: source.read_blob(retained, participants, is_due).await?,
+            aggregate: source.read_blob(retained, aggregate, is_due).await?,
+            base_model: source.read_blob(retained, model, is_due).await?,
+            base_optimizer_state: source.read_blob(retained, optimizer_state, is_due).await?,
+            proofs: None,
+        })
     }
 
     /// Stages the bundle of a published round, unless the export has it with all that the cluster keeps.
@@ -289,8 +267,7 @@ impl<'a> RoundFiles<'a> {
         announcement: &Arc<Endorsed<Announcement>>,
         is_due: bool,
     ) -> anyhow::Result<Option<String>> {
-        let (session, round, statement) =
-            (self.session, certificate.round, &announcement.statement);
+        let (round, statement) = (certificate.round, &announcement.statement);
         let publication = certificate
             .get_publication()
             .expect("the round is published");
@@ -312,16 +289,12 @@ impl<'a> RoundFiles<'a> {
         let is_new = existing.is_none();
         let mut data = match existing {
             Some(data) => data,
-            None => {
-                let download =
-                    session.fetch_published_data(statement, publication, &retained.sources);
-                match self.run_download(retained, &blobs, is_due, download).await {
-                    Ok(data) => data,
-                    Err(error) => {
-                        return Ok(Some(format!("the audit bundle of round {round}: {error}")));
-                    }
+            None => match self.read_published_data(retained, blobs, is_due).await {
+                Ok(data) => data,
+                Err(error) => {
+                    return Ok(Some(format!("the audit bundle of round {round}: {error}")));
                 }
-            }
+            },
         };
         // No order has the settings of a round of version 1.
         let settings = retained.chain.list_settings_since(statement);
@@ -329,12 +302,11 @@ impl<'a> RoundFiles<'a> {
             data.proofs.is_none() && settings.as_ref().is_none_or(|it| it[0].retain_proofs);
         let mut omission = None;
         if needs_proofs {
-            let download = session.fetch_proofs(statement, &data.participants, &retained.sources);
-            let result = match self.has_timed_out {
-                true => Err(Error::NotFound("an earlier download has timed out".into())),
-                false => download.await,
-            };
-            match result {
+            match (self
+                .source
+                .read_proofs(retained, statement, &data.participants))
+            .await
+            {
                 Ok(proofs) => data.proofs = Some(proofs),
                 Err(error) if is_due => {
                     omission = Some(format!("the proofs of round {round}: {error}"))

@@ -17,7 +17,11 @@ use super::{
 use crate::{output::print_line, sizes_file::format_sizes};
 
 /// Checks every file of the export at `path`, and prints what was verified and what is missing.
-pub fn verify_export(consortium: &Consortium, path: &Path) -> anyhow::Result<()> {
+pub fn verify_export(
+    consortium: &Consortium,
+    path: &Path,
+    allows_unsigned: bool,
+) -> anyhow::Result<()> {
     let directory = ExportDirectory(path);
     let index = directory.read_index()?;
     ensure!(
@@ -30,6 +34,10 @@ pub fn verify_export(consortium: &Consortium, path: &Path) -> anyhow::Result<()>
         index.manifest.is_some() == (index.format_version > 1),
         "{INDEX_FILE} has format_version {}, which does not match the presence of its manifest",
         index.format_version
+    );
+    ensure!(
+        index.manifest.is_some() || allows_unsigned,
+        "no operator has signed it, so anyone may have removed rounds and files. If it is from release 0.3 or earlier, or was written without a pinned operator's key, pass --allow-unsigned"
     );
     let committees =
         audit::verify_certificates(consortium, &index.committee_changes, &index.certificates)?;
@@ -198,6 +206,8 @@ impl Verifier<'_> {
             rounds.len(),
             published.count()
         ));
+        let missing = (self.index).describe_missing_bundles(|round| !rounds.contains(&round));
+        (self.lines).extend(missing.map(|missing| format!("not included: {missing}")));
         for round in rounds_without_proofs {
             (self.lines).push(format!(
                 "missing: the proofs of round {round}, which ran with retain_proofs"

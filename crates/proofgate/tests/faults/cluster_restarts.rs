@@ -1,6 +1,6 @@
 //! The eviction of an unused id restarts a cluster that has lost half of its disks or more.
 
-use std::fs;
+use std::{fs, process::Command};
 
 use proofgate_client::EvictionOptions;
 use proofgate_core::{
@@ -254,12 +254,11 @@ async fn restart_on_old_volumes(cluster: &Cluster) -> bool {
     (result.inspect_err(|error| assert!(error.contains("every certificate"), "{error}"))).is_ok()
 }
 
+/// Their state would revive expired checkpoints and access rights. `audit salvage` reads them instead.
 #[tokio::test]
-#[should_panic(expected = "known issue: no restart on old volumes")]
-async fn known_issue_restart_fails_on_volumes_that_missed_a_restart() {
+async fn restart_refuses_volumes_that_missed_a_restart() {
     let cluster = Cluster::start(Setup::new(3, 0)).await;
-    let has_restarted = restart_on_old_volumes(&cluster).await;
-    assert!(has_restarted, "known issue: no restart on old volumes");
+    assert!(!restart_on_old_volumes(&cluster).await);
 }
 
 #[tokio::test]
@@ -334,4 +333,34 @@ async fn restart_keeps_an_earlier_round_that_only_an_absent_member_holds() {
     let fetch = (cluster.operator.get_session()).fetch_audit_bundle(Some(1), false);
     let bundle = run_with_timeout("the audit bundle", fetch).await.unwrap();
     assert!(bundle.publication.is_some());
+}
+
+/// The leader's handover lasts longer than its freeze, since the others have left Raft.
+#[tokio::test]
+async fn leader_exits_on_a_signal_during_its_freeze() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let members = cluster.list_leader_first().await;
+    let leader = members[0];
+    cluster.arm_failpoint(leader, "signer_frozen", "pause once");
+    let terminate = async {
+        let process_id = cluster.wait_for_failpoint(leader, "signer_frozen").await;
+        for &member in &members[1..] {
+            let path = cluster.get_data_path(member).join("suspended-state");
+            wait_until("a suspension", async || path.exists()).await;
+        }
+        let script = format!("kill -TERM {process_id}; kill -CONT {process_id}");
+        assert!(
+            Command::new("sh")
+                .args(["-c", &script])
+                .status()
+                .unwrap()
+                .success()
+        );
+        wait_until("the exit", async || !cluster.nodes.list_exits().is_empty()).await;
+        cluster.start_nodes(&[leader]);
+    };
+    tokio::join!(restart_cluster(&cluster), terminate)
+        .0
+        .unwrap();
+    cluster.run_round().await;
 }

@@ -77,7 +77,9 @@ async fn eviction_without_order_records_fails_or_pauses_the_cluster() {
     let (operator, evicted) = (&cluster.operator, CoordinatorId(coordinators[0].id));
     let error = operator.evict_coordinator(evicted).await.unwrap_err();
     assert!(
-        error.to_string().contains("--accept-lost-orders"),
+        ["succeeded for this operator", "--accept-lost-orders"]
+            .iter()
+            .all(|it| error.to_string().contains(it)),
         "{error}"
     );
 

@@ -215,28 +215,29 @@ async fn bank_that_abandons_uploads_to_a_slow_disk_occupies_one_slot() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: a copy has taken the reserved space")]
-async fn known_issue_returning_coordinator_copies_earlier_models_into_the_reserved_space() {
-    let cluster = Cluster::start(Setup::default()).await;
-    cluster.run_round().await;
+async fn returning_coordinator_deletes_expired_models_before_it_copies_the_missed_ones() {
+    let mut setup = Setup::default();
+    setup.settings.retained_rounds = 1;
+    let cluster = Cluster::start(setup).await;
     let node = cluster.list_leader_first().await.pop().unwrap();
-    cluster.kill_nodes(&[node]);
-    let (directory, mut model_paths) = (cluster.get_data_path(node).join("blobs"), Vec::new());
-    for _ in 0..3 {
+    let run_round = async || {
         cluster.run_round().await;
         let (state, _) = cluster.get_session(1).get_model_state(None).await.unwrap();
-        model_paths.push(directory.join(state.model.hash.to_string()));
+        (cluster.get_data_path(node).join("blobs")).join(state.model.hash.to_string())
+    };
+    let expired_path = run_round().await;
+    wait_until("the stored model", async || expired_path.exists()).await;
+    // The log stores which entries are applied with its next write.
+    for _ in 0..2 {
+        cluster
+            .operate(proofgate_core::state::Operation::Pause)
+            .await;
+        cluster.wait_until_caught_up(node).await;
     }
-    cluster.arm_failpoint(node, "disk_space", "fail");
+    cluster.kill_nodes(&[node]);
+    run_round().await;
+    let missed_path = run_round().await;
     cluster.start_nodes(&[node]);
-    // The second copy of the current model shows that a whole pass has ended.
-    wait_until("the current model", async || {
-        std::fs::remove_file(&model_paths[2]).is_ok()
-    })
-    .await;
-    wait_until("its second copy", async || model_paths[2].exists()).await;
-    assert!(
-        !model_paths[0].exists(),
-        "known issue: a copy has taken the reserved space"
-    );
+    wait_until("the missed model", async || missed_path.exists()).await;
+    assert!(!expired_path.exists());
 }

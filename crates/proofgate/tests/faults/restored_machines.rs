@@ -4,7 +4,7 @@ use std::fs;
 
 use proofgate_core::Principal;
 
-use crate::support::{Cluster, Round, Setup, assert_stalls};
+use crate::support::{Cluster, Round, Setup, assert_stalls, run_with_timeout, wait_until};
 
 #[derive(Clone, Copy, PartialEq)]
 enum WitnessDelay {
@@ -15,6 +15,9 @@ enum WitnessDelay {
 define_tests! {
     restored_leader_waits_for_a_peer_that_answers_slowly: expose_leader(WitnessDelay::SlowLink);
     restored_leader_waits_for_a_peer_that_starts_later: expose_leader(WitnessDelay::LateStart);
+
+    receipts_of_4_survive_a_restored_machine_while_its_witnesses_are_down: restore_in_even_committee(4);
+    receipts_of_6_survive_a_restored_machine_while_its_witnesses_are_down: restore_in_even_committee(6);
 }
 
 async fn start_cluster() -> Cluster {
@@ -27,15 +30,48 @@ async fn restore_leader(cluster: &Cluster, round: &Round<'_>) -> [Principal; 3] 
     let [restored, uninformed, witness] = cluster.list_leader_first().await[..] else {
         unreachable!("the cluster has three coordinators");
     };
+    restore_machine(cluster, round, restored, &[uninformed]).await;
+    [restored, uninformed, witness]
+}
+
+/// Stops `uninformed`, issues receipts, and then restores both directories of `restored` to their state before those.
+async fn restore_machine(
+    cluster: &Cluster,
+    round: &Round<'_>,
+    restored: Principal,
+    uninformed: &[Principal],
+) {
     let directory = cluster.nodes.get_directory().get_node(restored);
     let counter_path = directory.get_identity_path().join("write-counter");
     let counter = fs::read(&counter_path).unwrap();
     cluster.nodes.save_node_data(restored).unwrap();
-    cluster.kill_nodes(&[uninformed]);
+    cluster.kill_nodes(uninformed);
     round.expect_receipts(&round.prove_honest()).await;
     cluster.nodes.roll_back_node(restored).unwrap();
     fs::write(counter_path, counter).unwrap();
-    [restored, uninformed, witness]
+}
+
+/// The smallest possible majority has the receipts. Those who lack them are then half of the committee.
+async fn restore_in_even_committee(size: u32) {
+    let cluster = Cluster::start(Setup::new(size, 0)).await;
+    let round = cluster.open_round().await;
+    let members = cluster.list_leader_first().await;
+    let (forgetful, witnesses) = members.split_at(members.len() / 2);
+    restore_machine(&cluster, &round, forgetful[0], &forgetful[1..]).await;
+    cluster.kill_nodes(witnesses);
+    cluster.start_nodes(forgetful);
+    assert_stalls("an election", cluster.wait_for_leader()).await;
+
+    // The first witness either wins the election, or exposes the restored machine, which then exits.
+    cluster.start_nodes(&witnesses[..1]);
+    wait_until("a leader or an exit", async || {
+        cluster.nodes.find_leader().await.is_some() || !cluster.nodes.list_exits().is_empty()
+    })
+    .await;
+    cluster.start_nodes(&witnesses[1..]);
+    let status = run_with_timeout("the status", cluster.operator.get_status()).await;
+    assert_eq!(status.unwrap().rounds[0].accepted_count, 6);
+    round.finish().await;
 }
 
 /// The failpoint holds the time after which the witness would count as down.
@@ -104,10 +140,10 @@ async fn witness_that_returns_after_another_log_was_committed_raises_an_alarm() 
         .await;
 }
 
-/// The witness stays down, and the other two are a majority.
+/// The witness stays down, and the other two are a majority. That takes a committee of odd size.
 #[tokio::test]
 #[should_panic(expected = "known issue: a restored majority has forgotten a receipt")]
-async fn known_issue_receipt_survives_a_restored_machine_while_its_witness_is_down() {
+async fn known_issue_receipt_of_3_survives_a_restored_machine_while_its_witness_is_down() {
     let cluster = start_cluster().await;
     let round = cluster.open_round().await;
     let [restored, uninformed, witness] = restore_leader(&cluster, &round).await;

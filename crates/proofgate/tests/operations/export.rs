@@ -14,7 +14,7 @@ use crate::support::{
 };
 
 const EXPORT: &str = "proofgate operator export --output export";
-const VERIFY: &str = "proofgate audit verify-export export --consortium ../consortium.toml";
+pub const VERIFY: &str = "proofgate audit verify-export export --consortium ../consortium.toml";
 
 async fn start_four_coordinators(ingest_nodes: u32, settings: RoundSettings) -> TestCluster {
     let topology = Topology {
@@ -27,7 +27,7 @@ async fn start_four_coordinators(ingest_nodes: u32, settings: RoundSettings) -> 
         .await
 }
 
-fn create_retaining_settings(retained_rounds: u32) -> RoundSettings {
+pub fn create_retaining_settings(retained_rounds: u32) -> RoundSettings {
     RoundSettings {
         retained_rounds,
         retain_proofs: true,
@@ -40,7 +40,7 @@ fn configure(cluster: &TestCluster, changes: &str) {
     cluster.run_operator("configure change.toml");
 }
 
-fn count_exported_proofs(shell: &Shell, round: u64) -> u64 {
+pub fn count_exported_proofs(shell: &Shell, round: u64) -> u64 {
     let audit = format!(
         "proofgate audit verify export/audits/{round}.audit --consortium ../consortium.toml --json"
     );
@@ -90,7 +90,10 @@ async fn wait_until_voter(cluster: &TestCluster, node: Principal) {
 }
 
 /// Restores the export of `lost` in a new cluster, and checks the hash of its model.
-async fn restore_export(lost: &TestCluster, expected_hash: proofgate_core::Digest) -> TestCluster {
+pub async fn restore_export(
+    lost: &TestCluster,
+    expected_hash: proofgate_core::Digest,
+) -> TestCluster {
     let restored = TestCluster::create(0, 0, create_settings());
     for node in restored.list_nodes(Role::Coordinator) {
         restored.start_node(node).unwrap();
@@ -454,10 +457,31 @@ async fn an_export_from_survivors_has_an_order_that_no_log_has_kept() {
     );
 }
 
-/// Without its manifest, an export has the form that release 0.3 wrote, which must still verify.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: an export passes without its signature")]
-async fn known_issue_export_without_its_signature_and_its_bundles_is_rejected() {
+async fn an_export_names_the_rounds_that_have_expired_since_the_previous_one() {
+    let cluster = TestCluster::start_minimal(create_retaining_settings(1)).await;
+    let (banks, shell) = (cluster.open_banks(), &cluster.operator_shell);
+    let export = format!("{EXPORT} 2>&1");
+    cluster.run_round(&banks[..2]).await;
+    assert!(!shell.run_script(&export).contains("lacks"));
+    for _ in 0..3 {
+        cluster.run_round(&banks[..2]).await;
+    }
+    let hole = "the audit bundles of rounds 2 to 3";
+    assert_contains(
+        &shell.run_script(&export),
+        &format!("lacks {hole} for good"),
+    );
+    assert!(!shell.run_script(&export).contains("lacks"));
+    assert_contains(
+        &shell.run_script(VERIFY),
+        &format!("not included: {hole}\n"),
+    );
+}
+
+/// Without its manifest, an export has the form that release 0.3 wrote.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_export_without_its_signature_passes_only_on_request() {
     let cluster = TestCluster::start_minimal(create_settings()).await;
     cluster.run_round(&cluster.open_banks()).await;
     let shell = &cluster.operator_shell;
@@ -470,9 +494,7 @@ async fn known_issue_export_without_its_signature_and_its_bundles_is_rejected() 
     index.as_object_mut().unwrap().remove("manifest");
     index["format_version"] = 1.into();
     shell.write_file(index_path, index.to_string());
-    let report = shell.run_script(&format!("{VERIFY} || echo rejected"));
-    assert!(
-        report.contains("rejected"),
-        "known issue: an export passes without its signature"
-    );
+    shell.expect_error(VERIFY, "no operator has signed it");
+    let report = shell.run_script(&format!("{VERIFY} --allow-unsigned"));
+    assert_contains(&report, "not included: the audit bundles of round 1");
 }

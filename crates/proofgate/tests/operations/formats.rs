@@ -35,7 +35,7 @@ fn the_public_files_of_version_1_verify() {
     let report =
         shell.read_json("proofgate audit verify round.audit --receipt receipt.json --json");
     assert_eq!(report["verified_proof_count"], 2);
-    let verified = shell.run_script("proofgate audit verify-export export");
+    let verified = shell.run_script("proofgate audit verify-export export --allow-unsigned");
     assert_contains(&verified, "not checked: the settings and the roster");
     let model = read_model(&shell.directory.join("export/models/1.safetensors"));
     assert_eq!(model.to_flat(), [0.0, 0.0, 0.0, 2.0]);
@@ -321,7 +321,7 @@ async fn a_cluster_of_version_3_completes_its_interrupted_round() {
         shell.read_json("proofgate audit verify round.audit --receipt receipt-11-1.json --json");
     assert_eq!(report["verified_proof_count"], 6);
     assert_eq!(report["weights"], serde_json::json!([9, 9, 9, 1, 1, 1]));
-    shell.run_script("proofgate audit verify-export export");
+    shell.run_script("proofgate audit verify-export export --allow-unsigned");
 
     let cluster = open_fixture_cluster(&shell).await;
     let evicted = Principal::new(Role::Coordinator, 4);
@@ -373,13 +373,25 @@ async fn a_cluster_of_version_3_completes_its_interrupted_round() {
     );
 }
 
+#[test]
+fn the_directories_of_earlier_releases_are_salvaged() {
+    for version in 1..=4 {
+        let (_directory, shell) = extract_fixture(version);
+        let output = shell.run_script(
+            "proofgate audit salvage . --unsigned --output salvaged
+            proofgate audit verify-export salvaged --allow-unsigned",
+        );
+        assert!(!output.contains("up to round 0"), "{output}");
+    }
+}
+
 /// Release 0.3 signed no manifest, and wrote models before the index.
 #[test]
 fn an_unsigned_export_must_follow_from_its_orders() {
     let (_directory, shell) = extract_fixture(3);
     let verify_copy = |change: &str| {
         format!(
-            "rm -rf copy; cp -r export copy; (cd copy; {change}); proofgate audit verify-export copy"
+            "rm -rf copy; cp -r export copy; (cd copy; {change}); proofgate audit verify-export copy --allow-unsigned"
         )
     };
     let interrupted = shell.run_script(&verify_copy(

@@ -27,6 +27,7 @@ mod replacement;
 mod resends;
 mod retention;
 mod rounds;
+mod salvage;
 mod setup;
 mod sizes;
 mod support;

@@ -17,7 +17,7 @@ fn create_requests() -> (tempfile::TempDir, Shell) {
     let directory = tempfile::tempdir().unwrap();
     let shell = Shell::new(directory.path());
     shell.run_script(
-        "for name in coordinator-1 coordinator-2 coordinator-3 operator-1 operator-2 bank-1 bank-2; do
+        "for name in coordinator-1 coordinator-2 coordinator-3 coordinator-4 operator-1 operator-2 bank-1 bank-2; do
             role=${name%-*} && mkdir -p $name requests/$role && cd $name
             if [ $role = coordinator ]; then
                 proofgate setup request $name --address host-$name:7400
@@ -46,6 +46,24 @@ fn issue_after_a_failure_signs_only_the_requests_that_remain() {
     shell.run_script("rm certificates/bank/bank-2.crt");
     assert_contains(&shell.run_script(ISSUE), "operator-1, and has");
     assert_eq!(shell.run_script("ls certificates/bank"), "bank-1.crt\n");
+}
+
+#[test]
+fn a_committee_of_odd_size_is_founded_only_on_request() {
+    let (_directory, shell) = create_requests();
+    shell.run_script("rm requests/coordinator/coordinator-4.*");
+    let create = ISSUE.replace(
+        "setup issue requests",
+        "consortium create requests/coordinator/*.toml --operator certificates/operator/operator-1.crt",
+    );
+    for command in [ISSUE, &create] {
+        shell.expect_error(
+            command,
+            "4 or 6 coordinators, or pass --allow-odd-committee",
+        );
+        let output = shell.run_script(&format!("{command} --allow-odd-committee"));
+        assert_contains(&output, "coordinator-3");
+    }
 }
 
 #[test]

@@ -19,9 +19,7 @@ fn known_issue_eviction_forgets_the_last_receipts_of_the_round_that_it_aborts() 
 }
 
 /// Two members lose both their order records and their disks. The leader sends one of them an old state.
-#[test]
-#[should_panic(expected = "known issue: a stale member counts as a witness")]
-fn known_issue_stale_snapshot_makes_an_empty_member_a_witness() {
+fn send_stale_snapshot() -> Run {
     let (mut run, mut cluster) = start_run();
     let (stale, revocation) = (cluster.state.clone(), Operation::Revoke(BankId(3).into()));
     cluster.apply(create_operate_command(&cluster.state, 1_000, revocation));
@@ -31,18 +29,12 @@ fn known_issue_stale_snapshot_makes_an_empty_member_a_witness() {
         run.replicas[index].lose_disk(&mut run.world.nodes[index]);
     }
     install_snapshot(&mut run, 0, &stale);
-    let is_dropped = run.run_attempt(0.0, Some(3)).is_some()
-        && run.resume_cluster().roster.banks.contains_key(&BankId(3));
-    assert!(
-        !is_dropped,
-        "known issue: a stale member counts as a witness"
-    );
+    run.confirmed_orders = cluster.state.operator_chain.get_orders().to_vec();
+    run
 }
 
 /// One member loses both. The leader sends it, and the one that missed the revocation, an order whose command has failed.
-#[test]
-#[should_panic(expected = "known issue: a failed order replaces a confirmed one")]
-fn known_issue_forked_snapshot_at_one_empty_member_outvotes_a_confirmed_order() {
+fn send_forked_snapshot() -> Run {
     let (mut run, mut cluster) = start_run();
     let mut forked = cluster.state.clone();
     let failed = create_operate_command(&forked, 1_000, Operation::Drain(get_ingest(6)));
@@ -55,6 +47,41 @@ fn known_issue_forked_snapshot_at_one_empty_member_outvotes_a_confirmed_order() 
     for index in [0, 2] {
         install_snapshot(&mut run, index, &forked);
     }
+    run.confirmed_orders = cluster.state.operator_chain.get_orders().to_vec();
+    run
+}
+
+#[test]
+fn eviction_by_the_operator_of_a_confirmed_order_fails_or_pauses_without_it() {
+    for mut run in [send_stale_snapshot(), send_forked_snapshot()] {
+        run.knows_confirmed_order = true;
+        assert_eq!(run.run_attempt(0.0, Some(3)), None);
+        assert!(run.replicas.iter().all(|replica| !replica.is_suspended));
+        run.accepts_lost_orders = true;
+        assert_eq!(evict_leader(&mut run).round_limit, Some(0));
+    }
+}
+
+/// Another operator has given the order.
+#[test]
+#[should_panic(expected = "known issue: a stale member counts as a witness")]
+fn known_issue_stale_snapshot_makes_an_empty_member_a_witness() {
+    let mut run = send_stale_snapshot();
+    run.knows_confirmed_order = false;
+    let is_dropped = run.run_attempt(0.0, Some(3)).is_some()
+        && run.resume_cluster().roster.banks.contains_key(&BankId(3));
+    assert!(
+        !is_dropped,
+        "known issue: a stale member counts as a witness"
+    );
+}
+
+/// Another operator has given the order.
+#[test]
+#[should_panic(expected = "known issue: a failed order replaces a confirmed one")]
+fn known_issue_forked_snapshot_at_one_empty_member_outvotes_a_confirmed_order() {
+    let mut run = send_forked_snapshot();
+    run.knows_confirmed_order = false;
     assert!(
         !evict_leader(&mut run).roster.banks.contains_key(&BankId(3)),
         "known issue: a failed order replaces a confirmed one"

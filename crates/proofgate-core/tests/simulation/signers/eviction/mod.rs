@@ -65,6 +65,8 @@ struct Run {
     confirmed_orders: Vec<Arc<Signed<Order>>>,
     /// Whether the operator passes `--accept-lost-orders`.
     accepts_lost_orders: bool,
+    /// Whether the operator that evicts has given the last of `confirmed_orders`.
+    knows_confirmed_order: bool,
 }
 
 fn create_run(seed: u64) -> Run {
@@ -90,6 +92,7 @@ fn create_run(seed: u64) -> Run {
         sent: Vec::new(),
         confirmed_orders: Vec::new(),
         accepts_lost_orders: false,
+        knows_confirmed_order: seed.is_multiple_of(2),
     }
 }
 
@@ -206,7 +209,12 @@ impl Run {
             accepts_lost_orders: self.accepts_lost_orders,
             ..EvictionOptions::default()
         };
-        let mut driver = Driver::new(consortium, &committees, keys, self.evicted, options);
+        let confirmed = self
+            .confirmed_orders
+            .last()
+            .filter(|_| self.knows_confirmed_order);
+        let mut driver = Driver::new(consortium, &committees, keys, self.evicted, options)
+            .with_confirmed_order(confirmed.map(|order| order.statement.id));
         let (mut now, mut calls) = (Duration::ZERO, Vec::new());
         for _ in 0..MAX_ATTEMPT_STEPS {
             let step = driver.advance(now);

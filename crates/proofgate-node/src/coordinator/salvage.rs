@@ -1,0 +1,187 @@
+//! Finds the statements, blobs and proofs in the directories of stopped nodes. It opens every file read-only.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Read},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use proofgate_core::{
+    BlobRef, Consortium, Digest, Header,
+    signer::Record,
+    state::{ClusterState, Transcript},
+};
+use proofgate_dataplane::body::ProofIndex;
+use proofgate_proof::Parameters;
+
+use super::{
+    eviction::{SUSPENSION_FILE_NAME, decode_suspended_state},
+    model_parts::TrainedFile,
+    order_file::{ORDER_FILE_NAME, decode_order_record},
+    signing::RECORD_FILE_NAME,
+};
+use crate::raft::{decode_restart, salvage_log};
+
+/// The levels of subdirectories that are searched: enough for `nodes/coordinator-1/data/raft`.
+const MAX_DEPTH: usize = 4;
+/// A read error costs this many bytes of a file.
+const BLOCK_BYTES: usize = 4_096;
+
+/// The contents of any data directories and identity directories.
+#[derive(Default)]
+pub struct SalvagedFiles {
+    /// The statements of each file. None of them is verified.
+    pub transcripts: Vec<Transcript>,
+    /// The files that are named by each hash, whatever their extension.
+    blob_paths: BTreeMap<Digest, Vec<PathBuf>>,
+    proofs: ProofIndex,
+}
+
+impl SalvagedFiles {
+    /// Reads `directories` and their subdirectories. It warns of each file that it cannot read, and fails if a
+    /// directory has none of a node, which is most likely a wrong path or a volume that is not mounted.
+    pub async fn read(consortium: &Consortium, directories: &[PathBuf]) -> anyhow::Result<Self> {
+        let mut salvaged = Self::default();
+        for directory in directories {
+            let paths = list_files(directory, MAX_DEPTH)
+                .with_context(|| format!("cannot read {}", directory.display()))?;
+            let mut has_node_file = false;
+            for path in paths {
+                has_node_file |=
+                    (salvaged.add_file(consortium, &path).await).unwrap_or_else(|error| {
+                        tracing::warn!("cannot read {}: {error:#}", path.display());
+                        true
+                    });
+            }
+            ensure!(
+                has_node_file,
+                "{} holds no file of a node",
+                directory.display()
+            );
+        }
+        Ok(salvaged)
+    }
+
+    /// Returns whether the file at `path` is one of a node.
+    async fn add_file(&mut self, consortium: &Consortium, path: &Path) -> anyhow::Result<bool> {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let skip_checksum = |bytes: Bytes| bytes.slice(size_of::<Digest>().min(bytes.len())..);
+        let transcript = match &*name {
+            // One read covers both files.
+            "snapshot" if path.with_file_name("log").exists() => return Ok(true),
+            "log" | "snapshot" => {
+                let directory = path.parent().unwrap_or(path);
+                let [log, snapshot] = ["log", "snapshot"].map(|name| {
+                    let path = directory.join(name);
+                    read_readable_blocks(&path).unwrap_or_else(|error| {
+                        if error.kind() != io::ErrorKind::NotFound {
+                            tracing::warn!("cannot read {}: {error}", path.display());
+                        }
+                        Bytes::new()
+                    })
+                });
+                (self.transcripts).extend(salvage_log(consortium, directory, log, snapshot).await);
+                return Ok(true);
+            }
+            SUSPENSION_FILE_NAME => {
+                decode_suspended_state(read_readable_blocks(path)?)?.to_transcript(false)
+            }
+            "restart" => {
+                let restart = decode_restart(skip_checksum(read_readable_blocks(path)?))?;
+                ClusterState::decode(restart.state)?.to_transcript(false)
+            }
+            ORDER_FILE_NAME => {
+                let record = decode_order_record(&skip_checksum(read_readable_blocks(path)?))?;
+                Transcript {
+                    orders: record.get_orders().to_vec(),
+                    ..Transcript::default()
+                }
+            }
+            RECORD_FILE_NAME => Record::decode(&read_readable_blocks(path)?)?.to_transcript(),
+            _ => {
+                let Some(hash) = name.split('.').next().and_then(|stem| stem.parse().ok()) else {
+                    return Ok(self.proofs.add_file(path)?);
+                };
+                self.blob_paths
+                    .entry(hash)
+                    .or_default()
+                    .push(path.to_owned());
+                return Ok(true);
+            }
+        };
+        self.transcripts.push(transcript);
+        Ok(true)
+    }
+
+    /// Lists the hashes that name a file, intact or not.
+    pub fn list_blobs(&self) -> impl Iterator<Item = Digest> {
+        self.blob_paths.keys().copied()
+    }
+
+    /// Returns `blob` from any file that matches it. The two files of a model may be in different directories.
+    pub fn read_blob(&self, blob: BlobRef) -> Option<Bytes> {
+        let list_paths = |hash| self.blob_paths.get(&hash).into_iter().flatten();
+        let read_matching = |reader: &mut dyn Read, length: u64| {
+            let mut bytes = Vec::with_capacity((length == blob.length).then_some(length)? as usize);
+            reader.read_to_end(&mut bytes).ok()?;
+            (BlobRef::compute(&bytes) == blob).then_some(bytes)
+        };
+        let read_whole = |path| {
+            let file = File::open(path).ok()?;
+            read_matching(&mut &file, file.metadata().ok()?.len())
+        };
+        let read_parts = |path: &PathBuf| {
+            list_paths(TrainedFile::open(path).ok()?.frozen_hash).find_map(|frozen_path| {
+                let mut file = TrainedFile::open(path).ok()?;
+                file.frozen_path = frozen_path.clone();
+                let (mut reader, length) = file.open_model().ok()?;
+                read_matching(&mut reader, length)
+            })
+        };
+        let bytes =
+            list_paths(blob.hash).find_map(|path| read_whole(path).or_else(|| read_parts(path)));
+        bytes.map(Bytes::from)
+    }
+
+    /// Returns the commitment and the proof of `header` from any record that matches it.
+    pub fn read_proof(&self, header: &Header, parameters: &Parameters) -> Option<Bytes> {
+        self.proofs.read_proof(header, parameters)
+    }
+}
+
+/// Lists the files in `directory`, and in `depth` levels of its readable subdirectories.
+fn list_files(directory: &Path, depth: usize) -> io::Result<Vec<PathBuf>> {
+    let mut paths = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.is_file() {
+            paths.push(path);
+        } else if path.is_dir() && depth > 0 {
+            match list_files(&path, depth - 1) {
+                Ok(found) => paths.extend(found),
+                Err(error) => tracing::warn!("cannot read {}: {error}", path.display()),
+            }
+        }
+    }
+    paths.sort();
+    Ok(paths)
+}
+
+/// Returns the contents of the file at `path`, with zeros for each block that cannot be read.
+fn read_readable_blocks(path: &Path) -> io::Result<Bytes> {
+    let file = File::open(path)?;
+    let mut bytes = vec![0; file.metadata()?.len() as usize];
+    for (block, offset) in bytes
+        .chunks_mut(BLOCK_BYTES)
+        .zip((0..).step_by(BLOCK_BYTES))
+    {
+        if let Err(error) = file.read_exact_at(block, offset) {
+            tracing::warn!("cannot read {} at offset {offset}: {error}", path.display());
+        }
+    }
+    Ok(bytes.into())
+}

@@ -1,0 +1,144 @@
+//! The export from the directories of stopped nodes.
+
+use std::{fs, path::Path};
+
+use proofgate_core::{Digest, Role};
+use proofgate_proto::operator::GetRetained;
+
+use crate::{
+    export::{VERIFY, count_exported_proofs, create_retaining_settings, restore_export},
+    support::{TIMEOUT, assert_contains, cluster::TestCluster, wait_until},
+};
+
+const SALVAGE: &str =
+    "rm -rf export; proofgate audit salvage --consortium ../consortium.toml --output export";
+
+/// Publishes `count` rounds, waits until every coordinator stores them, and returns the hash of the last model.
+async fn publish_rounds(cluster: &TestCluster, count: u64) -> Digest {
+    let (banks, session) = (cluster.open_banks(), cluster.operator.get_session());
+    for _ in 0..count {
+        cluster.run_round(&banks[..2]).await;
+    }
+    let (state, _) = session.get_model_state(None).await.unwrap();
+    let retained = cluster
+        .operator
+        .read_retained(Vec::new(), &[])
+        .await
+        .unwrap();
+    let last = &retained.certificates.last().unwrap().statement;
+    let publication = last.get_publication().unwrap();
+    for member in &session.get_committees().get_latest().members {
+        let endpoint = proofgate_proto::get_endpoint(member);
+        wait_until("the stored blobs", async || {
+            let call = session.get_client().call(&endpoint, GetRetained, TIMEOUT);
+            call.await.is_ok_and(|it| {
+                let blobs = [publication.participants, publication.aggregate];
+                it.stored_rounds.contains(&last.round)
+                    && blobs
+                        .iter()
+                        .all(|blob| it.stored_blobs.contains(&blob.hash))
+            })
+        })
+        .await;
+    }
+    state.model.hash
+}
+
+/// Flips a bit in each occurrence of `pattern` in the file at `path`.
+fn damage_occurrences(path: &Path, pattern: &[u8]) {
+    let mut bytes = fs::read(path).unwrap();
+    let offsets = (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(pattern));
+    let offsets = Vec::from_iter(offsets);
+    assert!(!offsets.is_empty());
+    offsets.into_iter().for_each(|offset| bytes[offset] ^= 1);
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn volumes_that_missed_a_restart_give_their_rounds_and_revive_no_revoked_bank() {
+    let cluster = TestCluster::start_minimal(create_retaining_settings(12)).await;
+    let shell = &cluster.operator_shell;
+    let model_hash = publish_rounds(&cluster, 2).await;
+    cluster.kill_nodes();
+    shell.run_script("for id in 1 2 3; do cp -r ../nodes/coordinator-$id/data old-$id; done");
+    let coordinators = cluster.list_nodes(Role::Coordinator);
+    (coordinators.iter()).for_each(|&node| cluster.start_node(node).unwrap());
+    cluster.run_operator("evict coordinator-999 --non-member");
+    cluster.run_operator("revoke bank-3");
+    (coordinators.iter()).for_each(|&node| cluster.wipe_node(node).unwrap());
+
+    let list_files = "find old-* ../nodes -type f -printf '%p %T@ ' -exec sha256sum {} \\; | sort";
+    let expected = shell.run_script(list_files);
+    shell.run_script(&format!("{SALVAGE} old-* ../nodes/coordinator-*/identity"));
+    assert_eq!(shell.run_script(list_files), expected);
+    let report = shell.run_script(VERIFY);
+    assert_contains(&report, "the audits of 2 of the 2 published rounds");
+    assert_contains(&report, "every file is as operator-1 has exported it");
+    assert_eq!(count_exported_proofs(shell, 2), 2);
+    assert!(shell.read_json("cat export/roster.json")["banks"]["3"].is_null());
+
+    shell.run_script(&format!("{SALVAGE} old-*"));
+    restore_export(&cluster, model_hash).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damaged_directories_complete_each_other_and_the_rest_is_named() {
+    let cluster = TestCluster::start_minimal(create_retaining_settings(12)).await;
+    let shell = &cluster.operator_shell;
+    let model_hash = publish_rounds(&cluster, 3).await;
+    let retained = cluster
+        .operator
+        .read_retained(Vec::new(), &[])
+        .await
+        .unwrap();
+    cluster.kill_nodes();
+    let copy = "rm -rf first second; cp -r ../nodes/coordinator-1/data first; cp -r ../nodes/coordinator-2/data second";
+    let log_path = shell.directory.join("first/raft/log");
+
+    // A coordinator would read nothing of this log.
+    shell.run_script(&format!(
+        "{copy}; mv first/raft first/raft.set-aside-1
+        dd if=/dev/zero of=first/raft.set-aside-1/log bs=64 count=1 conv=notrunc
+        mv second/blobs/{model_hash} second/blobs/{model_hash}.corrupt
+        truncate --size=-1 first/blobs/{model_hash}; rm -r first/bodies second/raft"
+    ));
+    for expected in [
+        "the model of round 3: no directory has an intact copy",
+        "the proofs of round 1: no directory has an intact proof of banks 1",
+    ] {
+        shell.expect_error(&format!("{SALVAGE} first"), expected);
+    }
+    assert_contains(&shell.run_script(VERIFY), "missing: the model of round 3");
+    shell.run_script(&format!(
+        "{SALVAGE} first second ../nodes/coordinator-3/data/bodies"
+    ));
+    assert_contains(&shell.run_script(VERIFY), "verified: 3 models");
+    assert_eq!(count_exported_proofs(shell, 1), 2);
+
+    // Every signature on the second certificate is damaged.
+    shell.run_script(copy);
+    let second = &retained.certificates[1];
+    for signature in second.signatures.values() {
+        damage_occurrences(&log_path, &signature.to_bytes());
+    }
+    let gap = "rounds 2 to 3: no directory has an intact certificate of round 2";
+    shell.expect_error(&format!("{SALVAGE} first"), gap);
+    assert_contains(&shell.run_script(VERIFY), "certificates up to round 1");
+    let hash = shell.run_script("sha256sum export/unlinked/models/3.safetensors");
+    assert_contains(&hash, &model_hash.to_string());
+
+    shell.run_script(copy);
+    let order = &retained.chain.get_orders()[1];
+    damage_occurrences(&log_path, &order.signature.to_bytes());
+    shell.expect_error(&format!("{SALVAGE} first"), "the orders after the first 1:");
+    shell.run_script(VERIFY);
+
+    shell.expect_error(
+        &format!("mkdir empty; {SALVAGE} first empty"),
+        "empty holds no file of a node",
+    );
+    shell.expect_error(
+        &format!("{SALVAGE} first/blobs"),
+        "no certificate and no order",
+    );
+}
