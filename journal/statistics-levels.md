@@ -109,4 +109,4 @@ less than 1.25 times the bound are still omitted: their sums are those of one he
 ## Later changes
 
 The first table was not measured again after [the lower support](#two-banks-are-enough), or after three fixes: [a heavy bank](bugs/one-heavy-bank-sets-the-statistics.md), [opposite shifts](bugs/opposite-shifts-cancel-their-support.md), which took a channel to 73 codes,
-and [a wrong mean](bugs/wrong-mean-holds-the-running-mean.md). [Three flags](bugs/two-groups-cancel-their-support.md) came after the second table.
+and [a wrong mean](bugs/wrong-mean-holds-the-running-mean.md). [Three flags](bugs/two-groups-cancel-their-support.md) came after the second table, and so did the [anchors](bugs/two-diverged-banks-set-the-statistics.md) that limit a minority.

@@ -38,18 +38,24 @@ pub(crate) fn take_block_step(
     let mut encoding = [&MAGIC[..], &[VERSION, bits]].concat();
     let values = statistics.iter().flat_map(|new| [new.mean, new.variance]);
     encoding.extend(values.flat_map(f32::to_le_bytes));
-    let next = state.modify_vectors(rule.optimizer, sums.len(), true, |moments, remainders| {
-        let mut source = rule.create_source(moments, state.get_remainders());
-        model.modify_values(|weights, stored_statistics| {
-            let blocks = weights
-                .chunks_mut(BLOCK_LENGTH)
-                .zip(remainders.chunks_mut(BLOCK_LENGTH));
-            for (block, sums) in blocks.zip(sums.chunks(BLOCK_LENGTH)) {
-                round_block(bits, source.compute_block(sums), block, &mut encoding);
-            }
-            stored_statistics.copy_from_slice(statistics);
-        })
-    })?;
+    let next = state.modify_vectors(
+        rule.optimizer,
+        sums.len(),
+        true,
+        &[],
+        |moments, remainders| {
+            let mut source = rule.create_source(moments, state.get_remainders());
+            model.modify_values(|weights, stored_statistics| {
+                let blocks = weights
+                    .chunks_mut(BLOCK_LENGTH)
+                    .zip(remainders.chunks_mut(BLOCK_LENGTH));
+                for (block, sums) in blocks.zip(sums.chunks(BLOCK_LENGTH)) {
+                    round_block(bits, source.compute_block(sums), block, &mut encoding);
+                }
+                stored_statistics.copy_from_slice(statistics);
+            })
+        },
+    )?;
     Ok((CompactStep::from_bytes(encoding.into()), next))
 }
 

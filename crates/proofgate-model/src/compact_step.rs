@@ -38,6 +38,8 @@ struct Header {
     rule: StepRule,
     /// The new mean and variance of each channel.
     statistics: Vec<[f32; 2]>,
+    /// The same of each channel's new anchor, if the plan has anchors.
+    anchors: Vec<[f32; 2]>,
     coarseness: u8,
     classes: Vec<u8>,
     distributions: Vec<Distribution>,
@@ -95,15 +97,18 @@ impl CompactStep {
     /// Encodes `sums` for a budget of `step_bits`, and applies the rounded values to `base`.
     pub(crate) fn encode_and_apply(
         (model, state): (&Model, &OptimizerState),
-        (rule, statistics): (StepRule, &[Moments]),
+        (rule, moments): (StepRule, [&[Moments]; 2]),
         sums: &[i32],
         weights: SumWeights,
         step_bits: u8,
     ) -> Result<(Self, (Model, OptimizerState)), ModelError> {
         let grids = Grids::new(model);
+        let [statistics, anchors] =
+            moments.map(|list| Vec::from_iter(list.iter().map(|it| [it.mean, it.variance])));
         let mut header = Header {
             rule,
-            statistics: Vec::from_iter(statistics.iter().map(|it| [it.mean, it.variance])),
+            statistics,
+            anchors,
             coarseness: 0,
             classes: grids.compute_classes(sums),
             distributions: Vec::new(),
@@ -136,7 +141,7 @@ impl CompactStep {
         }
 
         let coder = header.to_coder();
-        let (next, parts) = rule.apply_sums(model, state, statistics, |index| {
+        let (next, parts) = rule.apply_sums(model, state, moments, |index| {
             Ok(coder.encode_range(&contexts[index], &sums[get_range(index, sums.len())]))
         })?;
         let measure_parts = |parts: &[Vec<u8>; 2]| parts.each_ref().map(|part| part.len() as u32);
@@ -176,10 +181,17 @@ impl CompactStep {
                 )));
             }
         }
-        let statistics = header.statistics.iter();
-        let statistics =
-            Vec::from_iter(statistics.map(|&[mean, variance]| Moments { mean, variance }));
-        if let Some(index) = statistics.iter().position(|new| !new.is_valid()) {
+        let [statistics, anchors] = [&header.statistics, &header.anchors].map(|list| {
+            Vec::from_iter(
+                list.iter()
+                    .map(|&[mean, variance]| Moments { mean, variance }),
+            )
+        });
+        if let Some(index) = statistics
+            .iter()
+            .chain(&anchors)
+            .position(|new| !new.is_valid())
+        {
             return Err(create_error(format!(
                 "statistic {index} is not finite or has a negative variance"
             )));
@@ -194,7 +206,7 @@ impl CompactStep {
         };
         let parts = Vec::from_iter(header.part_lengths.iter().map(|it| it.map(&mut split_part)));
         let coder = header.to_coder();
-        let (next, _) = rule.apply_sums(model, state, &statistics, |index| {
+        let (next, _) = rule.apply_sums(model, state, [&statistics, &anchors], |index| {
             let contexts = grids.list_contexts(&header.classes, get_range(index, dimension));
             let centers = coder.decode_range(&contexts, parts[index]);
             Ok((

@@ -1,4 +1,4 @@
-//! The statistics segment in version 3 of the rules: each change of a mean or a variance, in levels.
+//! The statistics segment from version 3 of the rules on: each change of a mean or a variance, in levels.
 //!
 //! The first level holds a change up to the round's bound, and each further one ends 4 times as high.
 //! The levels add up to the change, so their sums give the arithmetic mean of the banks' statistics.
@@ -121,6 +121,48 @@ pub(crate) fn compare_falls(layer: &[[Moments; 2]], dtype: Dtype) -> Vec<Fall> {
     layer.iter().map(classify_channel).collect()
 }
 
+/// The share of the banks whose far change the service follows.
+#[derive(Clone, Copy)]
+pub(crate) struct Support {
+    /// The mean fill of the first level that admits the next.
+    first: f64,
+    /// The same for each later level.
+    later: f64,
+    /// Whether any bank may raise the variance of a feature that the others lack.
+    admits_rare_rise: bool,
+}
+
+impl Support {
+    /// Returns the least support that no single bank reaches.
+    pub fn for_minority(weights: SumWeights) -> Self {
+        let first = if weights.max_per_bank > weights.total / 4 {
+            MIN_SUPPORT_WITH_HEAVY_BANK
+        } else {
+            MIN_SUPPORT
+        };
+        let max_share = f64::from(weights.max_per_bank) / f64::from(weights.total);
+        Self {
+            first,
+            later: (MIN_SUPPORTING_BANKS * max_share).clamp(MIN_LATER_SUPPORT, first),
+            admits_rare_rise: true,
+        }
+    }
+
+    /// Returns the support that needs `share` of the banks for every level.
+    pub fn for_majority(share: f64, admits_rare_rise: bool) -> Self {
+        Self {
+            first: share,
+            later: share,
+            admits_rare_rise,
+        }
+    }
+}
+
+/// Returns the mean fill of the codes that add up to `sum`.
+pub(crate) fn to_share(sum: i32, weights: SumWeights) -> f64 {
+    f64::from(sum) / (f64::from(MAX_COORDINATE_BOUND) * f64::from(weights.total))
+}
+
 /// The widths of the levels of one round.
 pub(crate) struct Levels {
     shift_widths: [f64; SHIFT_LEVEL_COUNT],
@@ -174,23 +216,27 @@ impl Levels {
             .count()
     }
 
+    /// Returns a lower bound on the share of the banks whose variance grows at least fivefold.
+    pub fn get_large_rise_share(&self, sums: &[i32], weights: SumWeights) -> f64 {
+        let growth_sums = &sums[SHIFT_LEVEL_COUNT..][..GROWTH_LEVEL_COUNT];
+        let sum = growth_sums.get(self.count_fall_levels() + 1);
+        sum.map_or(0.0, |&sum| to_share(sum, weights))
+    }
+
     /// Returns `base` after the change whose codes add up to `sums`. Zero codes leave it unchanged.
-    pub fn apply_change(&self, base: Moments, sums: &[i32], weights: SumWeights) -> Moments {
-        let full_sum = f64::from(MAX_COORDINATE_BOUND) * f64::from(weights.total);
-        let min_support = if weights.max_per_bank > weights.total / 4 {
-            MIN_SUPPORT_WITH_HEAVY_BANK
-        } else {
-            MIN_SUPPORT
-        };
-        let max_share = f64::from(weights.max_per_bank) / f64::from(weights.total);
-        let later_support =
-            (MIN_SUPPORTING_BANKS * max_share).clamp(MIN_LATER_SUPPORT, min_support);
+    pub fn apply_change(
+        &self,
+        base: Moments,
+        sums: &[i32],
+        weights: SumWeights,
+        support: Support,
+    ) -> Moments {
+        let (min_support, later_support) = (support.first, support.later);
         let has_support = |index, fill: f64| match index {
             0 => fill.abs() >= min_support,
             _ => fill.abs() >= later_support,
         };
-        let fills: [f64; CODE_COUNT] =
-            std::array::from_fn(|index| f64::from(sums[index]) / full_sum);
+        let fills: [f64; CODE_COUNT] = std::array::from_fn(|index| to_share(sums[index], weights));
         let (shift_fills, remainder) = fills.split_at(SHIFT_LEVEL_COUNT);
         let (growth_fills, remainder) = remainder.split_at(GROWTH_LEVEL_COUNT);
         let magnitudes = &remainder[..MAGNITUDE_COUNT];
@@ -242,7 +288,7 @@ impl Levels {
         // A variance that drops at all banks has the steepest fall too. That must not admit a wrong unit.
         let is_plausible =
             variance <= INITIAL_VARIANCE || plain <= MAX_MINORITY_GROWTH || supported <= -DEEP_FALL;
-        let growth = if is_absent && is_plausible {
+        let growth = if is_absent && is_plausible && support.admits_rare_rise {
             supported.max(plain)
         } else if is_rare {
             supported.max(plain.min(0.0))

@@ -5,6 +5,7 @@
 //! report, with the same bytes on every machine.
 //! `docs/model-files.md` specifies the file, and `docs/models.md` the arithmetic.
 
+mod anchors;
 mod annotations;
 mod block_step;
 mod canonical;

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use crate::block_step::WeightCopy;
 use crate::hashed_bytes::HashedBytes;
 use crate::tensor::read_f32_values;
-use crate::{ModelError, Optimizer};
+use crate::{ModelError, Moments, Optimizer};
 
 /// The next bytes are the format version and the number of the optimizer's vectors.
 const MAGIC: &[u8; 6] = b"PGOPTS";
@@ -14,14 +14,17 @@ const HEADER_LENGTH: usize = MAGIC.len() + 2;
 /// The version of a state in which the remainders of the block code follow the optimizer's vectors.
 const VERSION_WITH_REMAINDERS: u8 = 2;
 
+/// The version of a state in which the anchors of the running statistics follow them, and then their number.
+const VERSION_WITH_ANCHORS: u8 = 3;
+
 /// No vector for FedAvg, the velocity for FedAvgM, or both moments for FedAdam; after a step
-/// in the block code, also its remainders. The default is empty. Cloning copies no vector.
+/// in the block code, also its remainders, and otherwise any anchors of the statistics. The default is empty. Cloning copies no vector.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OptimizerState(HashedBytes);
 
 impl Default for OptimizerState {
     fn default() -> Self {
-        Self(HashedBytes::new(encode_zeros(0, false, 0)))
+        Self(HashedBytes::new(encode_zeros(0, false, 0, &[])))
     }
 }
 
@@ -42,14 +45,14 @@ impl OptimizerState {
         self.0.get_hash()
     }
 
-    /// Returns true for the initial state, and for the state after a FedAvg step outside the block code.
+    /// Returns true if it has no vector, like the initial state, or that after a FedAvg step outside the block code.
     pub fn is_empty(&self) -> bool {
         self.get_vector_count() == 0
     }
 
     /// Checks that the state is empty, or belongs to a model with `dimension` trained coordinates.
     pub fn check_dimension(&self, dimension: usize) -> Result<(), ModelError> {
-        let value_count = (self.as_bytes().len() - HEADER_LENGTH) / size_of::<f32>();
+        let value_count = self.get_values().len();
         match value_count.checked_div(self.get_vector_count().into()) {
             Some(actual) if actual != dimension => Err(ModelError::DimensionMismatch {
                 subject: "optimizer state",
@@ -73,7 +76,17 @@ impl OptimizerState {
     }
 
     fn get_values(&self) -> &[[u8; 4]] {
-        self.as_bytes()[HEADER_LENGTH..].as_chunks().0
+        self.split_data()[0].as_chunks().0
+    }
+
+    fn split_data(&self) -> [&[u8]; 2] {
+        let bytes = self.as_bytes();
+        split_anchors(bytes[MAGIC.len()], &bytes[HEADER_LENGTH..]).expect("the encoding is valid")
+    }
+
+    /// Returns one anchor per channel of the running statistics, or none.
+    pub(crate) fn get_anchors(&self) -> Vec<Moments> {
+        read_anchors(self.split_data()[1]).collect()
     }
 
     /// Lists the moments and the remainders of a model with `dimension` trained coordinates.
@@ -104,6 +117,7 @@ impl OptimizerState {
         optimizer: Optimizer,
         dimension: usize,
         has_remainders: bool,
+        anchors: &[Moments],
         modify: impl FnOnce([&mut [[u8; 4]]; 2], &mut [[u8; 4]]) -> T,
     ) -> Result<(T, Self), ModelError> {
         let moment_count = match optimizer {
@@ -115,9 +129,10 @@ impl OptimizerState {
         if is_same_kind || self.has_remainders() {
             self.check_dimension(dimension)?;
         }
-        let mut encoding = encode_zeros(moment_count, has_remainders, dimension);
+        let mut encoding = encode_zeros(moment_count, has_remainders, dimension, anchors);
         let values = encoding[HEADER_LENGTH..].as_chunks_mut().0;
         let (moments, remainders) = values.split_at_mut(usize::from(moment_count) * dimension);
+        let remainders = &mut remainders[..usize::from(has_remainders) * dimension];
         if is_same_kind {
             moments.copy_from_slice(&self.get_values()[..moments.len()]);
         }
@@ -127,25 +142,63 @@ impl OptimizerState {
     }
 }
 
-fn encode_zeros(moment_count: u8, has_remainders: bool, dimension: usize) -> Vec<u8> {
+fn encode_zeros(
+    moment_count: u8,
+    has_remainders: bool,
+    dimension: usize,
+    anchors: &[Moments],
+) -> Vec<u8> {
     let vector_count = usize::from(moment_count) + usize::from(has_remainders);
-    let mut encoding = vec![0; HEADER_LENGTH + vector_count * dimension * size_of::<f32>()];
-    encoding[..MAGIC.len()].copy_from_slice(MAGIC);
-    encoding[MAGIC.len()] = if has_remainders {
+    let values = anchors.iter().flat_map(|it| [it.mean, it.variance]);
+    let mut trailer = Vec::from_iter(values.flat_map(f32::to_le_bytes));
+    let version = if !anchors.is_empty() {
+        trailer.extend((anchors.len() as u32).to_le_bytes());
+        VERSION_WITH_ANCHORS
+    } else if has_remainders {
         VERSION_WITH_REMAINDERS
     } else {
         1
     };
-    encoding[MAGIC.len() + 1] = moment_count;
+    let end = HEADER_LENGTH + vector_count * dimension * size_of::<f32>();
+    let mut encoding = vec![0; end + trailer.len()];
+    encoding[..MAGIC.len()].copy_from_slice(MAGIC);
+    encoding[MAGIC.len()..HEADER_LENGTH].copy_from_slice(&[version, moment_count]);
+    encoding[end..].copy_from_slice(&trailer);
     encoding
+}
+
+/// Splits the `data` after the header into the vectors and the anchors.
+fn split_anchors(version: u8, data: &[u8]) -> Option<[&[u8]; 2]> {
+    if version != VERSION_WITH_ANCHORS {
+        return Some([data, &[]]);
+    }
+    let (data, count) = data.split_last_chunk()?;
+    let length = (u32::from_le_bytes(*count) as usize).checked_mul(size_of::<Moments>())?;
+    (length > 0).then_some(data.split_at(data.len().checked_sub(length)?).into())
+}
+
+fn read_anchors(bytes: &[u8]) -> impl Iterator<Item = Moments> {
+    let pairs = bytes.as_chunks().0.as_chunks().0.iter();
+    pairs.map(|&[mean, variance]| Moments {
+        mean: f32::from_le_bytes(mean),
+        variance: f32::from_le_bytes(variance),
+    })
 }
 
 fn validate_encoding(encoding: &[u8]) -> Result<(), ModelError> {
     let refuse = |cause| Err(ModelError::InvalidOptimizerState(cause));
-    let Some(&[version @ (1 | 2), moment_count, ref data @ ..]) = encoding.strip_prefix(MAGIC)
+    let Some(&[version @ (1..=3), moment_count, ref data @ ..]) = encoding.strip_prefix(MAGIC)
     else {
-        return refuse("expected a header with magic PGOPTS and version 1 or 2".into());
+        return refuse("expected a header with magic PGOPTS and version 1 to 3".into());
     };
+    let Some([data, anchors]) = split_anchors(version, data) else {
+        return refuse("the number of anchors is 0, or exceeds the data".into());
+    };
+    if let Some(index) = read_anchors(anchors).position(|anchor| !anchor.is_valid()) {
+        return refuse(format!(
+            "anchor {index} is not finite or has a negative variance"
+        ));
+    }
     if moment_count > 2 {
         return refuse(format!(
             "the vector count is {moment_count}, expected 0, 1 or 2"

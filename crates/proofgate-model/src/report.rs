@@ -69,11 +69,10 @@ pub fn evaluate_aggregate(
         });
     };
     let count_flags = |sum: &i32| report.count_flags(*sum, participant_count);
-    let (weights_sums, remainder) = sum[1..].split_at(WEIGHTS_SCALE.edge_count);
+    let remainder = &sum[1 + WEIGHTS_SCALE.edge_count..];
     let (statistics_sums, metric_sums) = remainder.split_at(STATISTICS_SCALE.edge_count);
 
-    let norm_histogram =
-        WEIGHTS_SCALE.build_bins(weights_sums.iter().map(count_flags), participant_count);
+    let norm_histogram = report.decode_norms(sum, participant_count);
     // From version 4 of the rules on, a bank that has not trained says nothing about a bound.
     let (idle_count, min_count) = match plan.version.and(rise_limit) {
         Some(limit) => (count_idle(&norm_histogram), limit.report_count),
@@ -186,6 +185,13 @@ impl ReportPlan {
             ]
         });
         flags.map(encode_flag).chain(metrics).collect()
+    }
+
+    /// Returns the histogram of the weights' norms in `sum`, which is that of this segment.
+    pub(crate) fn decode_norms(&self, sum: &[i32], participant_count: u32) -> Vec<NormBin> {
+        let flag_sums = sum[1..=WEIGHTS_SCALE.edge_count].iter();
+        let flag_counts = flag_sums.map(|&sum| self.count_flags(sum, participant_count));
+        WEIGHTS_SCALE.build_bins(flag_counts, participant_count)
     }
 
     /// Returns the number of set flags in `sum`. A dishonest flag can be a fraction, so it rounds.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use zeroize::Zeroizing;
 
+use crate::anchors::{ANCHORED_CODE_COUNT, encode_votes};
 use crate::levels::{CODE_COUNT, Levels};
 use crate::quantization::quantize_segment;
 use crate::statistics::CodeLayout;
@@ -90,7 +91,7 @@ fn append_segments(
             });
         }
         let encoded = match plan.levels {
-            Some(levels) => encode_levels(segment, levels, update)?,
+            Some(levels) => encode_levels(segment, levels, plan.version.is_some(), update)?,
             None => encode_codes(plan, segment, update, rng)?,
         };
         let largest = encoded.magnitudes.iter().enumerate();
@@ -126,16 +127,24 @@ struct EncodedStatistics {
 fn encode_levels(
     segment: &SegmentPlan,
     plan: LevelPlan,
+    has_votes: bool,
     update: &ModelUpdate,
 ) -> Result<EncodedStatistics, ModelError> {
+    let code_count = if has_votes {
+        ANCHORED_CODE_COUNT
+    } else {
+        CODE_COUNT
+    };
     if !update.statistics.is_empty() {
-        segment.check_length("statistics", CODE_COUNT * update.statistics.len())?;
+        segment.check_length("statistics", code_count * update.statistics.len())?;
     }
     let (levels, mut values) = (Levels::new(segment), vec![0; segment.dimension]);
-    let channels = values.chunks_exact_mut(CODE_COUNT).zip(&update.statistics);
+    let channels = values.chunks_exact_mut(code_count).zip(&update.statistics);
     let (magnitudes, clip_flags): (Vec<_>, Vec<_>) = (channels.enumerate())
         .map(|(index, (codes, &change))| {
-            levels.encode_channel(codes, change, update.get_evidence(index).fall)
+            let fall = update.get_evidence(index).fall;
+            encode_votes(&mut codes[CODE_COUNT..], change, fall);
+            levels.encode_channel(codes, change, fall)
         })
         .unzip();
     Ok(EncodedStatistics {

@@ -1,7 +1,8 @@
 //! Derives the next model from the integer sum of a round, as `docs/models.md` specifies.
 
+use crate::anchors::{ANCHORED_CODE_COUNT, apply_anchored_levels};
 use crate::block_step::take_block_step;
-use crate::levels::{CODE_COUNT, Levels};
+use crate::levels::{CODE_COUNT, Levels, Support};
 use crate::statistics::CodeLayout;
 use crate::step_source::{StepRule, get_range};
 use crate::{CompactStep, Model, ModelError, OptimizerState, TrainingPlan};
@@ -53,15 +54,32 @@ pub fn take_server_step(
 ) -> Result<StepResult, ModelError> {
     let bank_weights = bank_weights.into();
     let total_weight = bank_weights.total;
-    let [sums, statistics_sum, _] = plan.split_sum(sum, total_weight, total_weight)?;
+    let [sums, statistics_sum, report_sum] = plan.split_sum(sum, total_weight, total_weight)?;
     plan.get_weights()
         .check_length("model", model.get_dimension())?;
-    let mut statistics = model.get_statistics();
-    if let Some(segment) = plan.levels.and(plan.statistics) {
+    let (mut statistics, mut anchors) = (model.get_statistics(), Vec::new());
+    if let Some(segment) = plan.version.and(plan.levels).and(plan.statistics) {
+        segment.check_length(
+            "the model's statistics",
+            ANCHORED_CODE_COUNT * statistics.len(),
+        )?;
+        let (levels, previous) = (Levels::new(&segment), state.get_anchors());
+        let norms = (plan.report.as_ref()).map_or(Vec::new(), |report| {
+            report.decode_norms(report_sum, bank_weights.participant_count)
+        });
+        anchors = apply_anchored_levels(
+            &levels,
+            &mut statistics,
+            &previous,
+            (statistics_sum, &norms),
+            bank_weights,
+        );
+    } else if let Some(segment) = plan.levels.and(plan.statistics) {
+        let support = Support::for_minority(bank_weights);
         segment.check_length("the model's statistics", CODE_COUNT * statistics.len())?;
         let (levels, channel_sums) = (Levels::new(&segment), statistics_sum.chunks(CODE_COUNT));
         for (moments, sums) in statistics.iter_mut().zip(channel_sums) {
-            *moments = levels.apply_change(*moments, sums, bank_weights);
+            *moments = levels.apply_change(*moments, sums, bank_weights, support);
         }
     } else if let Some(segment) = &plan.statistics {
         let layout = CodeLayout::new(plan, segment, "the model's statistics", statistics.len())?;
@@ -77,19 +95,18 @@ pub fn take_server_step(
         scale: plan.scale,
         total_weight,
     };
-    let (base, change) = ((model, state), (rule, &statistics[..]));
+    let (base, change) = ((model, state), [&statistics[..], &anchors]);
     let (compact_step, (model, optimizer_state)) = match plan.step_bits {
         None => {
             let read_range = |index| Ok(((), &sums[get_range(index, sums.len())]));
-            (
-                None,
-                rule.apply_sums(model, state, &statistics, read_range)?.0,
-            )
+            (None, rule.apply_sums(model, state, change, read_range)?.0)
         }
         Some(bits) => {
             let (step, next) = match plan.has_block_step() {
-                true => take_block_step(base, change, sums, bits)?,
-                false => CompactStep::encode_and_apply(base, change, sums, bank_weights, bits)?,
+                true => take_block_step(base, (rule, &statistics), sums, bits)?,
+                false => {
+                    CompactStep::encode_and_apply(base, (rule, change), sums, bank_weights, bits)?
+                }
             };
             (Some(step), next)
         }

@@ -3,21 +3,18 @@
 //! The defaults are compared with alternatives in `journal/quantization.md`,
 //! `journal/adaptive-bound.md` and `journal/training-rules.md`.
 
+mod statistics;
+
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::levels::{CODE_COUNT, MAX_GROWTH_BOUND, MAX_LEVEL_BOUND};
 use crate::plan::{check_coordinate_steps, check_dimension, check_positive, check_range};
-use crate::profile::{
-    AdaptiveBound, INITIAL_BOUND_FRACTION, STATISTICS_MULTIPLE, WARM_UP_ROUND_COUNT, clamp_bound,
-};
+use crate::profile::{AdaptiveBound, INITIAL_BOUND_FRACTION, WARM_UP_ROUND_COUNT, clamp_bound};
 use crate::resolution::Resolution;
-use crate::statistics::{CODE_BOUND, MIN_VARIANCE_RATIO};
 use crate::{
-    GainRule, LevelPlan, MAX_COORDINATE_BOUND, Metric, Optimizer, ReportPlan, RiseLimit,
-    SegmentPlan, SettingsError, StepBits, TrainingPlan, UpdateProfile,
+    GainRule, MAX_COORDINATE_BOUND, Metric, Optimizer, ReportPlan, RiseLimit, SettingsError,
+    StepBits, TrainingPlan, UpdateProfile,
 };
 
 /// The latest version of the training rules. Releases 0.2, 0.3 and 0.4 have versions 1, 2 and 3.
@@ -38,12 +35,6 @@ const DEFAULT_L2_MULTIPLE: f64 = 1.5;
 
 /// The default size budget of the compact step. Versions 1 and 3 of the rules default to the exact step.
 pub const DEFAULT_STEP_BITS: u8 = 4;
-
-/// The floor of the adaptive bound on each code of the statistics.
-const MIN_CODE_BOUND: f64 = 1.0 / 16.0;
-
-/// The floor of the adaptive L2 bound on the statistics, in version 1 of the rules.
-const VERSION_1_MIN_STATISTICS_BOUND: f64 = 32.0;
 
 /// Metrics keep a resolution of 1/8190 of their range when the weights have few bits.
 const MIN_REPORT_BOUND: u16 = 4095;
@@ -286,25 +277,6 @@ impl TrainingSettings {
         (self.step_bits).map_or(is_compact.then_some(DEFAULT_STEP_BITS), StepBits::to_bits)
     }
 
-    fn resolve_min_variance_ratio(&self, inputs: &PlanInputs) -> Option<f64> {
-        // Version 2 takes every round after one without a report for the model's first.
-        let is_warm_up = inputs.round <= WARM_UP_ROUND_COUNT
-            || self.get_version() == 2 && inputs.profile.statistics.is_none();
-        let ratio = if is_warm_up { MIN_VARIANCE_RATIO } else { 0.5 };
-        let has_codes = inputs.profile.statistic_count > 0 && !self.has_levels();
-        (self.get_version() > 1 && has_codes).then_some(ratio)
-    }
-
-    fn has_levels(&self) -> bool {
-        self.get_version() > 2 && self.statistics_bound.is_none()
-    }
-
-    fn resolve_levels(&self, profile: &UpdateProfile) -> Option<LevelPlan> {
-        (self.has_levels() && profile.statistic_count > 0).then_some(LevelPlan {
-            is_initial: profile.statistics.is_none(),
-        })
-    }
-
     /// Returns whether `coordinate_bound` only limits a scale that otherwise follows the L2 bound.
     fn has_limited_coordinates(&self) -> bool {
         self.get_version() > 2 && self.coordinate_bound.is_some() && self.scale.is_none()
@@ -381,64 +353,6 @@ impl TrainingSettings {
         }
         let range = self.get_min_l2_bound()..=self.get_max_l2_bound();
         Ok(clamp_bound(bound, range))
-    }
-
-    fn resolve_statistics(
-        &self,
-        profile: &UpdateProfile,
-    ) -> Result<Option<SegmentPlan>, SettingsError> {
-        if let Some(bound) = self.statistics_bound {
-            check_range("statistics_bound", bound, 1e-3..=1e6, "0.001 to 1e6")?;
-        }
-        if profile.statistic_count == 0 {
-            return Ok(None);
-        }
-        let code_count = match self.statistics_bound {
-            None if self.has_levels() => CODE_COUNT,
-            None if self.get_version() > 1 => 3,
-            _ => 2,
-        };
-        let dimension = profile.statistic_count.saturating_mul(code_count);
-        check_dimension(dimension)?;
-        let sqrt_dimension = (dimension as f64).sqrt();
-        // The first round moves the statistics of raw features by many orders of magnitude, so an
-        // adaptive bound starts at its ceiling.
-        let follow_median = |median_multiple, decay, range: RangeInclusive<f64>| {
-            let rule = AdaptiveBound {
-                initial: *range.end(),
-                median_multiple,
-                decay,
-            };
-            clamp_bound(rule.compute_next(profile.statistics), range)
-        };
-        let (code_bound, bound) = match self.statistics_bound {
-            Some(bound) => (bound, bound),
-            None if self.get_version() == 1 => {
-                let range = VERSION_1_MIN_STATISTICS_BOUND..=CODE_BOUND * sqrt_dimension;
-                let bound = follow_median(4.0, 0.5, range);
-                (bound, bound)
-            }
-            None if self.has_levels() => {
-                let ceiling = (profile.statistics).map_or(MAX_GROWTH_BOUND, |_| MAX_LEVEL_BOUND);
-                let range = MIN_CODE_BOUND..=ceiling;
-                let bound = follow_median(STATISTICS_MULTIPLE, 0.25, range);
-                // Every level may be full.
-                (bound, bound * sqrt_dimension.ceil())
-            }
-            None => {
-                // The RMS code is limited to half of the bound on each code.
-                let range = MIN_CODE_BOUND..=2.0 * CODE_BOUND;
-                let bound = follow_median(STATISTICS_MULTIPLE, 0.25, range);
-                (bound, bound * (sqrt_dimension / 2.0).max(1.0))
-            }
-        };
-        let scale = code_bound.min(CODE_BOUND) / f64::from(MAX_COORDINATE_BOUND);
-        Ok(Some(SegmentPlan {
-            dimension,
-            coordinate_bound: MAX_COORDINATE_BOUND,
-            squared_norm_bound: compute_squared_norm_bound(bound, scale)?,
-            scale,
-        }))
     }
 
     fn resolve_report(

@@ -60,13 +60,13 @@ impl StepRule {
         }
     }
 
-    /// Returns `model` and `state` after the step, with `statistics`. `read_range` returns a by-product and the
+    /// Returns `model` and `state` after the step, with `statistics` and their `anchors`. `read_range` returns a by-product and the
     /// sums of the [range](get_range) with an index. Ranges are applied in parallel, and their by-products are returned too.
     pub fn apply_sums<T: Send, S: AsRef<[i32]>>(
         self,
         model: &Model,
         state: &OptimizerState,
-        statistics: &[Moments],
+        [statistics, anchors]: [&[Moments]; 2],
         read_range: impl Fn(usize) -> Result<(T, S), ModelError> + Sync,
     ) -> Result<((Model, OptimizerState), Vec<T>), ModelError> {
         let apply_range =
@@ -84,21 +84,22 @@ impl StepRule {
                 Ok(by_product)
             };
         let (dimension, mut result) = (model.get_dimension(), Ok(Vec::new()));
-        let next = state.modify_vectors(self.optimizer, dimension, false, |moments, _| {
-            let mut source = self.create_source(moments, state.get_remainders());
-            model.modify_values(|weights, stored_statistics| {
-                let tasks = (weights.chunks_mut(RANGE_LENGTH))
-                    .map(|weights| (weights, source.split_off(RANGE_LENGTH)));
-                // A small model never starts a thread pool.
-                result = match tasks.len() {
-                    1 => tasks.enumerate().map(apply_range).collect(),
-                    _ => (Vec::from_iter(tasks).into_par_iter().enumerate())
-                        .map(apply_range)
-                        .collect(),
-                };
-                stored_statistics.copy_from_slice(statistics);
-            })
-        })?;
+        let next =
+            state.modify_vectors(self.optimizer, dimension, false, anchors, |moments, _| {
+                let mut source = self.create_source(moments, state.get_remainders());
+                model.modify_values(|weights, stored_statistics| {
+                    let tasks = (weights.chunks_mut(RANGE_LENGTH))
+                        .map(|weights| (weights, source.split_off(RANGE_LENGTH)));
+                    // A small model never starts a thread pool.
+                    result = match tasks.len() {
+                        1 => tasks.enumerate().map(apply_range).collect(),
+                        _ => (Vec::from_iter(tasks).into_par_iter().enumerate())
+                            .map(apply_range)
+                            .collect(),
+                    };
+                    stored_statistics.copy_from_slice(statistics);
+                })
+            })?;
         result.map(|by_products| (next, by_products))
     }
 }

@@ -298,7 +298,7 @@ fn encoding_is_frozen_for_any_number_of_threads() {
         let (step, _) = pool.install(|| publish_sum("", &model, &sum, BANK_COUNT));
         assert_eq!(
             hex::encode(Sha256::digest(step.as_bytes())),
-            "0fbd64d90c2e1189c4662c3316979bd5699be43302efbc69d2e8907a2d7313a1"
+            "35abb5ee24c76f9ec591b0ca37c1455ad1f04816837e4b41a07e47c18697d1d6"
         );
     }
 }

@@ -183,7 +183,7 @@ fn optimizer_state_decode_refuses_invalid_encodings() {
     assert_eq!(OptimizerState::default().as_bytes(), &b"PGOPTS\x01\x00"[..]);
     let invalid_encodings: [(&[u8], &str); 8] = [
         (b"", "magic"),
-        (b"PGOPTS\x03\x00", "version 1"),
+        (b"PGOPTS\x04\x00", "version 1"),
         (b"PGOPTS\x01\x03", "vector count is 3"),
         (b"PGOPTS\x01\x00\0\0\0\0", "4 data bytes"),
         (b"PGOPTS\x01\x01", "0 data bytes"),

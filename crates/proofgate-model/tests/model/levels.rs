@@ -11,16 +11,17 @@ use rand::RngExt;
 use crate::statistics::{Layer, create_model, create_update, read_channels, train_layer};
 use crate::support::*;
 
-const SHIFT_LEVEL_COUNT: usize = 18;
+pub const SHIFT_LEVEL_COUNT: usize = 18;
 const MAGNITUDE_OFFSET: usize = 54;
-const CODE_COUNT: usize = 76;
-const FULL: i16 = MAX_COORDINATE_BOUND.cast_signed();
+pub const CODE_COUNT: usize = 80;
+const FALL_FLAG_OFFSET: usize = 74;
+pub const FULL: i16 = MAX_COORDINATE_BOUND.cast_signed();
 const ROUND_COUNT: u64 = 30;
-const CHANGE_ROUND: u64 = 12;
+pub const CHANGE_ROUND: u64 = 12;
 const COMMON_CHANNEL_COUNT: usize = 6;
 
 /// PyTorch's and Keras's defaults, long rounds, and momenta that no table lists.
-const LAYERS: [Layer; 6] = [
+pub const LAYERS: [Layer; 6] = [
     (Dtype::F32, 0.1, 30),
     (Dtype::F32, 0.01, 30),
     (Dtype::F32, 0.001, 1_500),
@@ -30,9 +31,9 @@ const LAYERS: [Layer; 6] = [
 ];
 
 /// The channels of one round, without the common ones.
-struct Outcome {
+pub struct Outcome {
     round: u64,
-    published: Vec<[f64; 2]>,
+    pub published: Vec<[f64; 2]>,
     /// The result of plain FedAvg among the banks that are not wrong.
     expected: Vec<[f64; 2]>,
     clipped_count: u32,
@@ -40,7 +41,7 @@ struct Outcome {
 
 /// Trains a layer with noisy standardized features, and those of `get_features(round, bank)`, which is `None`
 /// for an absent bank. The first `wrong_weight` banks stand for one wrong bank with that weight.
-fn train_rounds(
+pub fn train_rounds(
     layer: Layer,
     [bank_count, wrong_weight]: [usize; 2],
     get_features: impl Fn(u64, usize) -> Option<Vec<[f64; 2]>>,
@@ -87,7 +88,7 @@ fn train_rounds(
 
 /// Returns the first round, other than those of a change, in which a variance over the expected one is outside
 /// `ratios`, or a mean is half a deviation from the expected one.
-fn find_deviation(outcomes: &[Outcome], ratios: RangeInclusive<f64>) -> Option<String> {
+pub fn find_deviation(outcomes: &[Outcome], ratios: RangeInclusive<f64>) -> Option<String> {
     let mut settled = (outcomes.iter()).filter(|it| ![1, CHANGE_ROUND].contains(&it.round));
     settled.find_map(|outcome| {
         let mut channels = outcome.published.iter().zip(&outcome.expected);
@@ -272,24 +273,6 @@ fn known_issue_wrong_mean_of_one_bank_in_five_is_omitted() {
     assert!(
         (mean - 700.0).abs() < 10.0,
         "known issue: one bank of five holds a wrong mean: {mean}, expected 700"
-    );
-}
-
-#[test]
-#[should_panic(expected = "known issue: two diverged banks of ten set the variance")]
-fn known_issue_two_diverged_banks_of_ten_are_omitted() {
-    let compute_variance = |diverged_count| {
-        let outcomes = train_rounds(LAYERS[0], [10, 1], |round, bank| {
-            let has_diverged = round == CHANGE_ROUND && bank < diverged_count;
-            Some(vec![[0.0, if has_diverged { 1e9 } else { 1.0 }]])
-        });
-        outcomes[CHANGE_ROUND as usize - 1].published[0][1]
-    };
-    let [control, variance] = [1, 2].map(compute_variance);
-    assert!(control < 2.0, "one diverged bank gives {control}");
-    assert!(
-        variance < 2.0,
-        "known issue: two diverged banks of ten set the variance: {variance}, expected 1"
     );
 }
 
@@ -582,7 +565,7 @@ fn server_step_matches_its_specification() {
             codes[SHIFT_LEVEL_COUNT..][..4].copy_from_slice(&channel.2.map(get_code));
             let magnitudes = channel.1.map(|count| get_code(count).abs());
             codes[MAGNITUDE_OFFSET..][..3].copy_from_slice(&magnitudes[1..]);
-            codes[CODE_COUNT - 2..].copy_from_slice(&channel.3.map(get_code));
+            codes[FALL_FLAG_OFFSET..][..2].copy_from_slice(&channel.3.map(get_code));
         }
     }
     training.publish_round(&updates);

@@ -1,5 +1,6 @@
 //! Tests of the public API.
 
+mod anchors;
 mod block_step;
 mod coarse_steps;
 mod compact_step;

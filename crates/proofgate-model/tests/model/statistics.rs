@@ -448,7 +448,7 @@ fn invalid_statistics_are_refused() {
             ]],
             "the mean NaN",
         ),
-        (vec![[base; 2]; 2], "statistics has 152 coordinates"),
+        (vec![[base; 2]; 2], "statistics has 160 coordinates"),
     ] {
         let update = ModelUpdate {
             statistics,
