@@ -63,7 +63,10 @@ class Report:
     clipped_count: int
     """The number of banks whose update a bound changed."""
     metrics: dict[str, float]
-    """The mean of each metric, unless no bank reported it, or only one of several."""
+    """The mean of each metric, unless no bank reported it, or only one of several.
+
+    Banks evaluate the model from which the round starts, so these do not describe `RoundEnd.model`.
+    """
     reporter_counts: dict[str, int]
     """The number of banks that reported each metric."""
 

@@ -31,7 +31,7 @@ pub struct RoundReport {
     pub clipped_count: u32,
     /// The bins of those norms that hold a bank, in ascending order.
     pub norm_histogram: Vec<NormBin>,
-    /// One entry per declared metric.
+    /// One entry per declared metric. They describe the model from which the round started, not its result.
     pub metrics: Vec<MetricMean>,
 }
 

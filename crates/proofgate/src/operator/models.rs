@@ -18,7 +18,7 @@ use crate::{
     files::{RoleOptions, import_model, read_bytes},
     history::format_time,
     output::print_line,
-    report::format_report,
+    report::{format_evaluations, format_norms},
 };
 
 #[derive(Args)]
@@ -218,13 +218,24 @@ impl CheckpointOptions {
         print_line(format_args!(
             "besides the retained rounds, the cluster keeps {policy}"
         ))?;
-        for round in operator.list_restorable_rounds().await?.into_iter().rev() {
+        let rounds = operator.list_restorable_rounds().await?;
+        let (session, Some(&first_round)) = (operator.get_session(), rounds.first()) else {
+            return Ok(());
+        };
+        let latest = session.get_round().await?.latest_certificate;
+        let last_round = latest.map_or(0, |it| it.statement.round);
+        let certificates = session.list_certificates(first_round, last_round).await?;
+        let evaluations = format_evaluations(&certificates);
+        for round in rounds.into_iter().rev() {
+            let certificate = certificates.iter().find(|it| it.statement.round == round);
+            let hash = certificate.map(|it| it.statement.state.model.hash);
             let mut parts = vec![format!("round {round}")];
             if let Some(round) = operator.get_round_detail(round).await?.map(|it| it.status) {
                 parts.extend(round.times.ended_unix_ms.map(format_time));
                 parts.extend(round.model_hash.map(|hash| format!("model {hash:.16}")));
-                parts.extend((round.report).map(|it| format_report(&it, round.accepted_count)));
+                parts.extend((round.report).map(|it| format_norms(&it, round.accepted_count)));
             }
+            parts.extend(hash.and_then(|hash| evaluations.get(&hash).cloned()));
             print_line(parts.join("  "))?;
         }
         Ok(())

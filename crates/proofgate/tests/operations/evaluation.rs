@@ -51,12 +51,12 @@ async fn default_rounds_average_statistics_adapt_the_bound_and_certify_metrics()
         (
             1,
             1.0,
-            "2 of 2 clipped (100%) at L2 norm 8, median 9.5; auc 0.7 (2 reported)",
+            "2 of 2 clipped (100%) at L2 norm 8, median 9.5; the model before the round: auc 0.7 (2 reported)",
         ),
         (
             2,
             9.0,
-            "0 of 2 clipped (0%) at L2 norm 14.25, median 9.5; auc 0.7 (2 reported)",
+            "0 of 2 clipped (0%) at L2 norm 14.25, median 9.5; the model before the round: auc 0.7 (2 reported)",
         ),
     ] {
         cluster.open_held_round().await;
@@ -127,5 +127,49 @@ async fn default_rounds_average_statistics_adapt_the_bound_and_certify_metrics()
     assert_eq!(
         audit["result"]["published"]["report"]["metrics"][0]["reporter_count"],
         2
+    );
+}
+
+/// Starts a cluster whose bank reports the model's one weight as its `quality`, and runs a round for each of `weights`.
+async fn train_qualities(settings: &str, weights: &[f32]) -> TestCluster {
+    let cluster = TestCluster::start_minimal(RoundSettings {
+        min_participants: Some(1),
+        ..create_settings()
+    })
+    .await;
+    let (operator, bank) = (&cluster.operator_shell, cluster.get_bank_shell(1));
+    let mut quality = 0.5;
+    operator.write_file("model.safetensors", Model::from_flat(&[quality]).unwrap().as_bytes());
+    cluster.run_operator("load-model model.safetensors");
+    operator.write_file("metrics.toml", format!("[training]\noptimizer = 'fedavg'\nmetrics.quality = [0, 1]\n{settings}"));
+    cluster.run_operator("configure metrics.toml");
+    for &weight in weights {
+        cluster.open_held_round().await;
+        bank.run_script("proofgate model get --output base.safetensors");
+        bank.write_file("trained.safetensors", Model::from_flat(&[weight]).unwrap().as_bytes());
+        bank.run_script(&format!(
+            "proofgate submit trained.safetensors --base base.safetensors --metric quality={quality}"
+        ));
+        cluster.release_clock();
+        let is_published = |status: &ClusterStatus| status.rounds[0].report.is_some();
+        cluster.wait_for_status("the round has a report", is_published).await;
+        quality = weight;
+    }
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn each_checkpoint_is_listed_with_the_metrics_of_its_own_model() {
+    let cluster = train_qualities("", &[0.9, 0.2, 0.1]).await;
+    let listed = cluster.run_operator("checkpoints");
+    let evaluations = (listed.lines().skip(1))
+        .map(|line| (&line[..7], line.split_once("evaluated in ").map(|it| it.1)));
+    assert_eq!(
+        Vec::from_iter(evaluations),
+        [
+            ("round 3", None),
+            ("round 2", Some("round 3: quality 0.2 (1 reported)")),
+            ("round 1", Some("round 2: quality 0.9 (1 reported)")),
+        ]
     );
 }

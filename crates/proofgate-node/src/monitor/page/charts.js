@@ -68,7 +68,7 @@ function listTrends(rounds) {
     { name: "Time to close", format: formatDuration, min: 0, getValue: (round) => round.times.closing_ms },
     { name: "Clipped share", format: formatShare, min: 0, getValue: (round) => round.report && round.report.clipped_count / round.accepted_count },
     ...[...metricNames].sort().map((name) => (
-      { name, format: formatNumber, getValue: (round) => round.report?.metrics.find((metric) => metric.name === name)?.mean })),
+      { name: `${name} before the round`, format: formatNumber, getValue: (round) => round.report?.metrics.find((metric) => metric.name === name)?.mean })),
   ];
 }
 

@@ -38,7 +38,7 @@ function listFacts(round) {
     ...(report ? [
       ["Clipped share", formatShare(report.clipped_count / round.accepted_count)],
       ["Median L2 norm", `${formatNumber(report.median_l2_norm)}, bound ${formatNumber(report.l2_bound)}`],
-      ...report.metrics.map((metric) => [metric.name, `${metric.mean === null ? "–" : formatNumber(metric.mean)} (${formatCount(metric.reporter_count)} banks)`]),
+      ...report.metrics.map((metric) => [`${metric.name} before the round`, `${metric.mean === null ? "–" : formatNumber(metric.mean)} (${formatCount(metric.reporter_count)} banks)`]),
     ] : []),
   ];
 }
