@@ -17,6 +17,8 @@ enum StepField<T> {
     Unset,
     Bits(u8),
     Extended(T),
+    /// Also `alarm_on_fall` and `alarm_on_rise`, if either has an entry.
+    WithAlarms(T, [BTreeMap<String, f64>; 2]),
 }
 
 /// The [`StepField`] of a plan, with one more variant for each later version of the rules.
@@ -79,6 +81,8 @@ impl From<TrainingSettings> for EncodedSettings {
             statistics_bound,
             report,
             metrics,
+            alarm_on_fall,
+            alarm_on_rise,
             version,
         } = settings;
         let bounds = [
@@ -90,6 +94,9 @@ impl From<TrainingSettings> for EncodedSettings {
         ];
         let parameters = [learning_rate, momentum, beta1, beta2, epsilon];
         let step_field = match (step_bits, version) {
+            fields if !(alarm_on_fall.is_empty() && alarm_on_rise.is_empty()) => {
+                StepField::WithAlarms(fields, [alarm_on_fall, alarm_on_rise])
+            }
             (None, None) => StepField::Unset,
             (Some(StepBits::Compact(bits)), None) => StepField::Bits(bits),
             fields => StepField::Extended(fields),
@@ -110,10 +117,11 @@ impl From<EncodedSettings> for TrainingSettings {
             coordinate_bound,
         ] = bounds;
         let [learning_rate, momentum, beta1, beta2, epsilon] = parameters;
-        let (step_bits, version) = match step_field {
-            StepField::Unset => (None, None),
-            StepField::Bits(bits) => (Some(StepBits::Compact(bits)), None),
-            StepField::Extended(fields) => fields,
+        let ((step_bits, version), [alarm_on_fall, alarm_on_rise]) = match step_field {
+            StepField::Unset => Default::default(),
+            StepField::Bits(bits) => ((Some(StepBits::Compact(bits)), None), Default::default()),
+            StepField::Extended(fields) => (fields, Default::default()),
+            StepField::WithAlarms(fields, alarms) => (fields, alarms),
         };
         Self {
             l2_bound,
@@ -133,6 +141,8 @@ impl From<EncodedSettings> for TrainingSettings {
             statistics_bound,
             report,
             metrics,
+            alarm_on_fall,
+            alarm_on_rise,
             version,
         }
     }

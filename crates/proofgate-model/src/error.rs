@@ -122,6 +122,8 @@ pub enum SettingsError {
     InvalidDimension(usize),
     #[error("metrics has {0} entries, expected at most {max}", max = crate::MAX_METRIC_COUNT)]
     TooManyMetrics(usize),
+    #[error("{setting} names {name:?}, which is not in metrics")]
+    UndeclaredAlarm { setting: &'static str, name: String },
     #[error(
         "the metric name {0:?} is invalid, expected 1 to 64 ASCII letters, digits and characters of _-./@"
     )]

@@ -84,6 +84,10 @@ pub struct TrainingSettings {
     pub report: Option<bool>,
     /// The minimum and the maximum of each metric that banks may report, by name.
     pub metrics: BTreeMap<String, [f64; 2]>,
+    /// For some of `metrics`, the fall below the model's best mean from which an alarm is raised.
+    pub alarm_on_fall: BTreeMap<String, f64>,
+    /// The same for the rise of a metric that should be small.
+    pub alarm_on_rise: BTreeMap<String, f64>,
     /// The version of the rules that turn settings into plans. Default: [`RULES_VERSION`]. It is
     /// `None` in the settings of release 0.2, which means version 1 until the operator's next order.
     pub version: Option<u32>,
@@ -162,6 +166,8 @@ impl TrainingSettings {
         statistics_bound: None,
         report: None,
         metrics: BTreeMap::new(),
+        alarm_on_fall: BTreeMap::new(),
+        alarm_on_rise: BTreeMap::new(),
         version: None,
     };
 
@@ -193,6 +199,7 @@ impl TrainingSettings {
         let versions = 1.0..=f64::from(RULES_VERSION);
         check_range("version", self.get_version().into(), versions, "1 to 4")?;
         check_dimension(dimension)?;
+        self.check_metric_alarms()?;
         for (parameter, value) in [
             ("l2_bound", self.l2_bound),
             ("coordinate_bound", self.coordinate_bound),

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use proofgate_model::TrainingSettings;
+use proofgate_model::{TrainingSettings, WorsenedMetric};
 
 use super::{Operation, Order, Phase, Round, cluster_state::ClusterState};
 use crate::{AbortReason, Certificate, Endorsed, ModelState, Replacement, RoundResult, Signed};
@@ -94,6 +94,14 @@ impl Certificate {
 }
 
 impl ClusterState {
+    /// Compares the latest metrics with those of the last 1,000 rounds that trained the current model.
+    pub fn list_worsened_metrics(&self) -> impl Iterator<Item = WorsenedMetric<'_>> {
+        self.settings.training.list_worsened_metrics(|| {
+            let publications = list_model_publications(&self.certificates, u64::MAX);
+            (publications.take(1_000)).filter_map(|it| Some((it.round, it.get_report()?)))
+        })
+    }
+
     /// Returns [`derive_model_round`] of the next round.
     pub(super) fn derive_next_model_round(&self) -> u64 {
         derive_model_round(

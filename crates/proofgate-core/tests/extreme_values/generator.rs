@@ -149,6 +149,7 @@ impl Generator {
         .map(get_probability);
         let draw_bits = |it: &mut Self| it.select_value(&[0, 1, 2, 2, 3, 8, 8, 16, 17, u8::MAX]);
         let draw_metric = |it: &mut Self| (it.draw_text(), [-it.draw_f64(), it.draw_f64()]);
+        let draw_alarm = |it: &mut Self| (it.draw_text(), it.draw_f64());
         TrainingSettings {
             l2_bound,
             l2_multiple: self.draw_option(adaptive, Self::draw_f64),
@@ -167,8 +168,10 @@ impl Generator {
             statistics_bound: self.draw_option(0.2, Self::draw_f64),
             report: self.draw_option(0.2, |it| it.0.random()),
             metrics: self.draw_option(0.2, draw_metric).into_iter().collect(),
+            alarm_on_fall: self.draw_option(0.02, draw_alarm).into_iter().collect(),
+            alarm_on_rise: self.draw_option(0.02, draw_alarm).into_iter().collect(),
             version: self.draw_option(0.9, |it| {
-                it.select_value(&[0, 1, 2, 2, 3, 3, 3, 3, u32::MAX])
+                it.select_value(&[0, 1, 2, 2, 3, 3, 4, 4, u32::MAX])
             }),
         }
     }

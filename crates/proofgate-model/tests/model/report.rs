@@ -428,3 +428,32 @@ fn bounds_stay_while_too_few_banks_train() {
         assert_near(plan.statistics.unwrap().get_coordinate_bound(), 3.0, 1e-9);
     }
 }
+
+#[test]
+fn metric_worsens_by_the_set_amount_from_its_best_mean() {
+    let settings = "metrics.loss = [0, 10]\nalarm_on_rise.loss = 1";
+    let (mut training, mut reports) = (create_training(settings), Vec::new());
+    // A round without a mean changes nothing.
+    for (loss, expected) in [
+        (Some(5.0), None),
+        (Some(2.0), None),
+        (Some(2.6), None),
+        (Some(3.2), Some((4, 2))),
+        (None, Some((4, 2))),
+        (Some(2.9), None),
+    ] {
+        let metrics = Vec::from_iter(loss.map(|loss| ("loss", loss)));
+        reports.insert(
+            0,
+            (
+                training.round,
+                training.run_round(&[create_update(1.0, &metrics)]),
+            ),
+        );
+        let list_reports = || reports.iter().map(|(round, report)| (*round, report));
+        let worsened = training.settings.list_worsened_metrics(list_reports).next();
+        assert_eq!(worsened.map(|it| (it.latest.0, it.best.0)), expected);
+    }
+    let negative = parse_settings(&settings.replace("= 1", "= -1"));
+    assert_error_contains(negative.resolve(1), "alarm_on_rise is -1");
+}

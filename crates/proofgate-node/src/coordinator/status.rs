@@ -103,6 +103,7 @@ impl ClusterSource for StatusReporter {
                     self.node.principal,
                     &state,
                 ))
+                .chain(find_metric_alarm(self.node.principal, &state))
                 .chain(remote_alarms)
                 .collect(),
             leader_silence_ms: (!has_leader).then(|| {
@@ -176,4 +177,24 @@ impl StatusReporter {
         };
         nodes.into_iter().map(describe_node).collect()
     }
+}
+
+/// Returns the alarm of `coordinator` for the metrics that have worsened. It ends with its cause.
+fn find_metric_alarm(coordinator: Principal, state: &ClusterState) -> Option<Alarm> {
+    let parts = Vec::from_iter(state.list_worsened_metrics().map(|metric| {
+        // A round's metrics describe the model that the previous round left.
+        let [latest, best] = [metric.latest, metric.best].map(|(round, mean)| {
+            format!(
+                "{mean:.4} for the model of round {}",
+                round.saturating_sub(1)
+            )
+        });
+        format!("{} is {latest}, and was {best}", metric.name)
+    }));
+    (!parts.is_empty()).then(|| Alarm {
+        node: coordinator,
+        kind: "metric_worsened".into(),
+        message: parts.join("; "),
+        age_s: 0,
+    })
 }

@@ -195,7 +195,12 @@ fn register_training(registry: &mut Registry, cluster: &ClusterStatus) {
     );
     let means = (report.metrics.iter())
         .filter_map(|metric| Some((vec![("name", metric.name.clone())], metric.mean?)));
-    register_family(registry, "metric_mean", "Its declared metrics, which describe the model before its round", means);
+    register_family(
+        registry,
+        "metric_mean",
+        "Its declared metrics, which describe the model before its round",
+        means,
+    );
 }
 
 fn register_family(

@@ -2,6 +2,7 @@
 
 use proofgate_core::{RoundSettings, state::Phase};
 use proofgate_model::{Dtype, Model, TensorView, TrainingSettings};
+use proofgate_proto::status::ClusterStatus;
 
 use crate::support::{
     assert_contains,
@@ -133,26 +134,37 @@ async fn default_rounds_average_statistics_adapt_the_bound_and_certify_metrics()
 /// Starts a cluster whose bank reports the model's one weight as its `quality`, and runs a round for each of `weights`.
 async fn train_qualities(settings: &str, weights: &[f32]) -> TestCluster {
     let cluster = TestCluster::start_minimal(RoundSettings {
-        min_participants: Some(1),
+        training: TrainingSettings::default(),
         ..create_settings()
     })
     .await;
     let (operator, bank) = (&cluster.operator_shell, cluster.get_bank_shell(1));
     let mut quality = 0.5;
-    operator.write_file("model.safetensors", Model::from_flat(&[quality]).unwrap().as_bytes());
+    operator.write_file(
+        "model.safetensors",
+        Model::from_flat(&[quality]).unwrap().as_bytes(),
+    );
     cluster.run_operator("load-model model.safetensors");
-    operator.write_file("metrics.toml", format!("[training]\noptimizer = 'fedavg'\nmetrics.quality = [0, 1]\n{settings}"));
+    operator.write_file(
+        "metrics.toml",
+        format!("[training]\noptimizer = 'fedavg'\nmetrics.quality = [0, 1]\n{settings}"),
+    );
     cluster.run_operator("configure metrics.toml");
     for &weight in weights {
         cluster.open_held_round().await;
         bank.run_script("proofgate model get --output base.safetensors");
-        bank.write_file("trained.safetensors", Model::from_flat(&[weight]).unwrap().as_bytes());
+        bank.write_file(
+            "trained.safetensors",
+            Model::from_flat(&[weight]).unwrap().as_bytes(),
+        );
         bank.run_script(&format!(
             "proofgate submit trained.safetensors --base base.safetensors --metric quality={quality}"
         ));
         cluster.release_clock();
         let is_published = |status: &ClusterStatus| status.rounds[0].report.is_some();
-        cluster.wait_for_status("the round has a report", is_published).await;
+        cluster
+            .wait_for_status("the round has a report", is_published)
+            .await;
         quality = weight;
     }
     cluster
@@ -172,4 +184,28 @@ async fn each_checkpoint_is_listed_with_the_metrics_of_its_own_model() {
             ("round 1", Some("round 2: quality 0.9 (1 reported)")),
         ]
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn worsened_metric_raises_an_alarm_until_the_model_is_rolled_back() {
+    let cluster = train_qualities("alarm_on_fall.quality = 0.5", &[0.9, 0.6, 0.3, 0.3]).await;
+    let find_message = |status: &ClusterStatus| {
+        let alarm = status.alarms.iter().find(|it| it.kind == "metric_worsened");
+        alarm.map(|alarm| alarm.message.clone())
+    };
+    let expected =
+        "quality is 0.3000 for the model of round 3, and was 0.9000 for the model of round 1";
+    let has_alarm = |status: &ClusterStatus| find_message(status).as_deref() == Some(expected);
+    cluster
+        .wait_for_status("the alarm is raised", has_alarm)
+        .await;
+    cluster.operator_shell.expect_error(
+        "proofgate operator configure --unset training.metrics.quality",
+        r#"alarm_on_fall names "quality", which is not in metrics"#,
+    );
+    cluster.run_operator("rollback 1");
+    let has_ended = |status: &ClusterStatus| find_message(status).is_none();
+    cluster
+        .wait_for_status("the alarm has ended", has_ended)
+        .await;
 }
