@@ -35,3 +35,28 @@ It reproduces the reactions, in the order of the logs, and the 87 s of a dead up
 So a scenario that passes here is no evidence that the service does; one that fails here is a bug.
 
 Wrong guess: that hedges cost little, since they send nothing before their node answers. Without the 512 KiB that a cancelled call leaves in its socket buffers, the first row had an efficiency of 0.97 and 1.30 bytes per body.
+
+## Admission
+
+A node must admit few uploads when it is the bottleneck, and hundreds when the banks' links are. It knows neither rate, and the rates of its uploads look alike in both cases. What differs is the queue, so `Admission` limits the uploads by the measured queueing delay,
+as TCP Vegas limits a window. Banks cannot fake that signal without really saturating the node, and a slow or hostile bank that holds a grant causes no delay, so the limit just grows past it.
+
+| Step, in the simulation at 1.25 times the capacity | Links | Disks | CPUs |
+|---|---|---|---|
+| Release 0.4: efficiency, bytes per body, copies on coordinators | 0.82, 1.57, 430 | 0.38, 14.68, 460 | 1.01, 1.24, 480 |
+| Admission alone, with the first guard below | 0.85, 1.18, 419 | 0.60, 1.69, 463 | 0.84, 1.06, 123 |
+| With the second guard, and a node of the usual capacity is never slow | 0.92, 1.00, 0 | 0.87, 1.00, 0 | 0.82, 1.00, 1 |
+
+Admission alone was not enough. At the onset, one node's copies are 400 ms late a moment before the others', and it left the ring; the others then did too, and the bodies went to the coordinators. The floor of 30 MB/s for a *busy* node did not apply at 12 MB/s.
+Now each node reports its *capacity*, its rate when it was last saturated, and the comparison is relative.
+
+A delay can have other causes, such as a change of route. A limit that then stays low is worse than none:
+
+| Guard | Turnaround of 600 banks on 4 Mbit/s, with 200 ms of unrelated delay; 2.1 s without |
+|---|--:|
+| Grow again when shrinking has cost 15% of the rate, as BBR probes. The delay lasted for the whole run | 67.9 s: the rate is averaged over a second and includes copies, so each cycle shrank the limit by as much as it grew |
+| Count the delay from its lowest value since the node was idle, and make what remains at the lowest limit that value. The delay begins in mid-burst, since an earlier one never counts | 3.8 s |
+
+Not built: pausing the newest uploads instead of waiting for completions (their credit is already granted, up to the whole body), and the delays of the existing polls as the signal (they are 2 s apart while a coordinator drops packets).
+
+A bank's first 120 KiB no longer go with its call, which costs a large body one round trip. After a restart, hundreds of banks would send them at once, past any admission.

@@ -4,7 +4,11 @@ Found by `simulate --random 64`. Two of three coordinators dropped the banks' pa
 
 **Cause.** The two were a working majority. To them, the fault looks like banks that send nothing.
 
-**Still open.** Waiting while no bank is in contact would hold a round for banks that are merely absent, and one bank with another route would end the wait.
+**Fix.** A round that has fewer headers than `min_participants` would be aborted, so waiting costs no model. Its deadline is extended as for an overload, with the alarm `deadline_extended`, and a recovery window remains once enough headers have arrived.
+Silence proves nothing here: the count of headers decides, and hostile banks can only raise it.
+
+**Still open.** The extension lasts for one round duration. Without a limit, a round whose banks are simply absent would never end, nor would any enrollment or setting take effect, and a bank that came later would find no time to train.
+An outage that lets `min_participants` headers through is not noticed either.
 The history checker excuses exactly this case.
 
 **Failed attempt**, in `306d413` and `7086d48`, and reverted. The coordinators pinged idle banks. Round time stopped, for 10 minutes at most, while none answered and three awaited banks had not closed their connections.
@@ -17,4 +21,4 @@ With all packets of five banks dropped for 70 s, from 4 s before the deadline, e
 
 A fix needs evidence that banks cannot produce, such as probes from outside that the operator runs.
 
-**Test.** `known_issue_round_waits_for_banks_that_reach_no_coordinator`.
+**Test.** `round_waits_for_banks_that_reach_no_coordinator`, `closing::round_without_enough_headers_*`, and `known_issue_round_waits_longer_than_its_duration_*`.

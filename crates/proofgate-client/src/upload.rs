@@ -73,11 +73,12 @@ struct UploadState {
     targets: UploadTargets,
     /// The address of each node of `targets`.
     endpoints: HashMap<Principal, Endpoint>,
-    call_count: u32,
     mismatch_count: u32,
     /// The nodes that have discarded their bytes after a mismatch, so that later calls to them may resume.
     restarted_nodes: HashSet<Principal>,
     denial_count: u32,
+    /// The latest status without a credit. The body window does not run while a node keeps the upload waiting.
+    waited_until: Instant,
     /// The number of connections that were replaced although statuses arrived on them.
     blocked_connection_count: u32,
 }
@@ -147,10 +148,10 @@ impl Session {
             state: Mutex::new(UploadState {
                 targets,
                 endpoints,
-                call_count: 0,
                 mismatch_count: 0,
                 restarted_nodes: HashSet::new(),
                 denial_count: 0,
+                waited_until: Instant::now(),
                 blocked_connection_count: 0,
             }),
             changed: Notify::new(),
@@ -297,11 +298,6 @@ impl BankUpload<'_> {
         sampler: &mut RateSampler,
     ) -> Result<UploadStatus, Status> {
         let (client, node) = (&self.session.0.client, target.principal);
-        let is_first = {
-            let state = &mut *self.state.lock();
-            state.call_count += 1;
-            state.call_count == 1
-        };
         let connection = client.get_connection(target).await?;
         let request = {
             let state = self.state.lock();
@@ -309,9 +305,8 @@ impl BankUpload<'_> {
                 // A node confirms a mismatch only in bytes that all came from the bank.
                 is_restart: state.mismatch_count > 0 && !state.restarted_nodes.contains(&node),
                 unreachable_nodes: state.targets.list_unreachable(node, get_time()),
-                // Several calls at once would fill a slow link, and so would bytes that the node has.
-                awaits_credit: self.body.len() > EAGER_BYTES
-                    && (!is_first || state.targets.has_bytes(node)),
+                // The node decides when it has room, and may have some of the bytes.
+                awaits_credit: self.body.len() > EAGER_BYTES,
                 ..Upload::new(self.header.clone(), self.body.len() as u64)
             }
         };
@@ -344,6 +339,9 @@ impl BankUpload<'_> {
                 (progress.has_status, progress.credit) = (true, credit.unwrap_or_default());
             });
             let (latest, now) = (*progress.borrow(), Instant::now());
+            if credit.is_none() {
+                self.state.lock().waited_until = now;
+            }
             let window = self.get_body_window(end_offset);
             let (state, mut record) = (&mut *self.state.lock(), self.record.lock());
             let targets = &mut state.targets;
@@ -387,8 +385,8 @@ impl BankUpload<'_> {
     fn get_body_window(&self, offset: u64) -> Option<BodyWindow> {
         let deadline = *self.session.0.deadline.lock();
         let deadline = deadline.filter(|it| it.round == self.header.statement.round)?;
-        let window_end =
-            deadline.time + compute_window_at_rate(deadline.min_upload_rate, self.body.len());
+        let window_end = deadline.time.max(self.state.lock().waited_until)
+            + compute_window_at_rate(deadline.min_upload_rate, self.body.len());
         Some(BodyWindow {
             remaining_time: window_end.saturating_duration_since(Instant::now()),
             remaining_bytes: (self.body.len() as u64).saturating_sub(offset),

@@ -30,6 +30,8 @@ pub struct Candidate<'a> {
     pub copy_delays: &'a [(Principal, u32)],
     /// The bytes of bodies that it currently stores per second.
     pub write_rate: u32,
+    /// That rate when it was last saturated, if that is recent.
+    pub capacity: Option<u32>,
 }
 
 /// The nodes that take new bodies.
@@ -149,7 +151,8 @@ fn find_slow_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
     let count_copies = |copies: &BTreeSet<[Principal; 2]>, node: &Principal| {
         copies.iter().filter(|ends| ends.contains(node)).count()
     };
-    let mut slow_nodes = BTreeSet::new();
+    let mut slow_nodes = find_thin_ends(candidates);
+    late_copies.retain(|ends| !ends.iter().any(|node| slow_nodes.contains(node)));
     while let Some(&node) = late_copies.iter().flatten().max_by_key(|&node| {
         (
             count_copies(&late_copies, node),
@@ -163,11 +166,42 @@ fn find_slow_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
     slow_nodes
 }
 
+/// Finds the ends of delayed copies whose capacity is a fraction of what the other end stores. That needs no median.
+fn find_thin_ends(candidates: &[Candidate]) -> BTreeSet<Principal> {
+    let mut thin_nodes = BTreeSet::new();
+    for sender in candidates {
+        let is_delayed = |receiver: &&Candidate| {
+            let mut delays = sender.copy_delays.iter();
+            delays.any(|it| it.0 == receiver.node && u128::from(it.1) > SLOW_COPY_DELAY.as_millis())
+        };
+        for receiver in candidates.iter().filter(is_delayed) {
+            for (end, other) in [(sender, receiver), (receiver, sender)] {
+                if (end.capacity).is_some_and(|it| it < other.write_rate / SLOW_FACTOR) {
+                    thin_nodes.insert(end.node);
+                }
+            }
+        }
+    }
+    thin_nodes
+}
+
 fn find_busy_nodes(candidates: &[Candidate]) -> BTreeSet<Principal> {
     let mut rates = Vec::from_iter(candidates.iter().map(|it| it.write_rate));
     rates.retain(|&rate| rate >= MIN_BUSY_RATE);
     let threshold = MIN_BUSY_RATE.max(find_median(&mut rates) / 2);
-    let busy = candidates.iter().filter(|it| it.write_rate >= threshold);
+    // A node that has not been saturated can take more, so this is known only while most nodes of the role have been.
+    let find_usual_capacity = |role| {
+        let peers = candidates.iter().filter(|it| it.node.role == role);
+        let mut capacities = Vec::from_iter(peers.map(|it| it.capacity.unwrap_or(u32::MAX)));
+        capacities.sort_unstable();
+        Some(capacities[capacities.len() / 2]).filter(|&it| it < u32::MAX)
+    };
+    let has_usual_capacity = |candidate: &Candidate| {
+        let usual = find_usual_capacity(candidate.node.role);
+        usual.is_some_and(|usual| candidate.capacity.is_none_or(|it| it >= usual / 2))
+    };
+    let busy =
+        (candidates.iter()).filter(|it| it.write_rate >= threshold || has_usual_capacity(it));
     busy.map(|candidate| candidate.node).collect()
 }
 
@@ -195,6 +229,7 @@ mod tests {
             is_slow: false,
             copy_delays: &[],
             write_rate: 0,
+            capacity: None,
         };
         (coordinators.chain(ingest_nodes).map(create_candidate)).collect()
     }

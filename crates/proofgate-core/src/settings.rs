@@ -53,8 +53,8 @@ pub struct RoundSettings {
     /// The slowest upload, in bytes per second, for which the body window is long enough: after the
     /// deadline, a body gets 4 s plus its length at this rate.
     pub min_upload_rate: u32,
-    /// How long a silent or too slow bank is awaited after the deadline, beside four of its round trips,
-    /// and at most for the body window. The minimum is 1 s. Without it, every bank gets the whole window.
+    /// How long a silent bank is awaited after the deadline, beside four of its round trips, and at most for
+    /// the body window. The minimum is 1 s. Without it, a bank may be silent for 15 s.
     #[serde(with = "crate::duration::optional")]
     pub silence_timeout: Option<Duration>,
     /// With fewer accepted updates, a round is aborted and nothing is unmasked. The default is half

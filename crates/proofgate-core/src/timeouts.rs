@@ -1,6 +1,7 @@
 //! The timeouts of round time, liveness and closing, derived from the settings and from the measured
 //! round trip between coordinators. Their relations are asserted here.
 
+mod bodies;
 mod calls;
 mod election;
 mod estimate;
@@ -11,11 +12,11 @@ use std::{
 };
 
 pub use self::{
+    bodies::*,
     calls::*,
     election::ElectionTimer,
     estimate::{AdaptiveTimeout, Backoff, SteadyDelay},
 };
-use crate::RoundSettings;
 pub use crate::settings::MIN_SILENCE_TIMEOUT;
 
 /// The interval between ticks, unless a commit takes longer.
@@ -63,9 +64,6 @@ pub const UPLOAD_HEDGE_INTERVAL: Duration = Duration::from_millis(750);
 pub const MAX_CLIENT_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// A new connection takes this many round trips until the first bytes of an upload arrive.
 pub const RECONNECT_ROUND_TRIP_COUNT: u32 = 4;
-/// The body window of an upload that has resumed after a stall is longer by this time. It covers the
-/// reconnection, and sending the unfinished block and the first bytes again at 1 Mbit/s.
-pub const RESUMPTION_ALLOWANCE: Duration = Duration::from_secs(4);
 /// The most bytes of a sum that a coordinator requests at once. They fill 1 Gbit/s at a round trip of 250 ms.
 pub const SUM_WINDOW_BYTES: usize = 32 << 20;
 /// A coordinator holds a poll for a signature or a key this long, and then answers that it has none.
@@ -90,8 +88,6 @@ pub const VERIFIER_POLL_TIMEOUT: Duration = Duration::from_secs(10);
 pub const CLAIM_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A round that makes no progress for this long raises an alarm.
 pub const STALL_ALARM_TIMEOUT: Duration = Duration::from_secs(10);
-/// The time after the deadline, without outages, during which the service's backlog can pause the body window.
-pub const MAX_BACKLOG_PAUSE: Duration = Duration::from_secs(600);
 /// A longer measured round trip counts as this one, so no node can inflate the timeouts further.
 pub const MAX_ROUND_TRIP: Duration = Duration::from_millis(500);
 /// A node's round trip to the leader is the minimum over this time. Until then, the timeouts are too short for a longer path.
@@ -109,8 +105,6 @@ const MAX_VERIFICATION_INTERVAL: Duration = Duration::from_millis(200);
 /// The least rate, in bytes of bodies per second, at which a verifier or a key holder works.
 const MIN_CHECK_RATE: f64 = 200e6;
 const BASE_FINISH_TIMEOUT: Duration = Duration::from_secs(5);
-const BASE_BODY_WINDOW: Duration = Duration::from_secs(4);
-const MAX_OUTAGE_MARGIN: Duration = Duration::from_secs(15);
 const MIN_MODEL_STORE_RATE: u64 = 100_000_000;
 const BASE_BLOB_STORE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The least rates, in bytes per second, at which a holder reads bodies and sends their sum.
@@ -365,27 +359,6 @@ pub fn compute_finish_timeout(model_length: u64) -> Duration {
 /// Returns the time that a coordinator gets to copy a blob of `length` bytes and make it durable.
 pub fn compute_blob_store_timeout(length: u64) -> Duration {
     BASE_BLOB_STORE_TIMEOUT + Duration::from_secs_f64(length as f64 / MIN_TRANSFER_RATE)
-}
-
-/// Returns the most time that a body of `body_length` bytes gets after the deadline.
-pub fn compute_body_window(settings: &RoundSettings, body_length: usize) -> Duration {
-    compute_window_at_rate(settings.min_upload_rate, body_length)
-}
-
-/// Returns the body window for a `min_upload_rate`, which may come from an unsigned answer.
-pub fn compute_window_at_rate(min_upload_rate: u32, body_length: usize) -> Duration {
-    BASE_BODY_WINDOW
-        + Duration::from_millis(body_length as u64 * 1_000 / u64::from(min_upload_rate.max(1)))
-}
-
-/// Returns the longest outage that a bank survives if it stops training when its library says so.
-pub fn compute_outage_margin(round_duration: Duration) -> Duration {
-    MAX_OUTAGE_MARGIN.min(round_duration / 4)
-}
-
-/// Returns the wait for a stored body that no reachable node holds. Its bank may have to upload all of it again.
-pub fn compute_lost_body_timeout(settings: &RoundSettings, body_window: Duration) -> Duration {
-    (settings.duration / 2).max(body_window)
 }
 
 /// Returns the most bodies of `body_length` bytes whose proofs a verifier gets at once.

@@ -24,6 +24,7 @@ impl View {
                 is_slow: ingest.is_slow || ingest.is_unreadable,
                 copy_delays: &ingest.copy_delays,
                 write_rate: ingest.write_rate,
+                capacity: ingest.capacity,
             })
         });
         Placement::new(candidates.collect(), self.get_copy_count())

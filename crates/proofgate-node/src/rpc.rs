@@ -147,6 +147,8 @@ pub struct IngestLoad {
     pub copy_delays: Vec<(Principal, u32)>,
     /// The bytes of bodies that it currently stores per second.
     pub write_rate: u32,
+    /// That rate when it was last saturated, if that is recent.
+    pub capacity: Option<u32>,
 }
 
 /// The leader's answer to a [`Heartbeat`].

@@ -77,6 +77,8 @@ pub struct IngestView {
     pub copy_delays: Vec<(Principal, u32)>,
     /// The bytes of bodies that it currently stores per second.
     pub write_rate: u32,
+    /// That rate when it was last saturated, if that is recent.
+    pub capacity: Option<u32>,
     /// The time since its last heartbeat.
     pub silent_ms: u64,
     /// Whether it gets no new bodies, because it is drained, its disk is failing or its log is stuck.

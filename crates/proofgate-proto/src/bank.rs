@@ -96,7 +96,7 @@ pub struct CurrentRound {
     pub is_on_roster: bool,
     /// The round's setting of that name, in bytes per second.
     pub min_upload_rate: u32,
-    /// The round's setting `silence_timeout`, or else its body window.
+    /// The least time for which a silent bank is awaited after the deadline.
     pub silence_timeout_ms: u64,
     /// The time from the arrival of the request until `remaining_ms` was read. Release 0.3 leaves it out.
     pub waited_ms: Option<u64>,

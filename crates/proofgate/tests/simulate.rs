@@ -340,19 +340,31 @@ async fn hung_disk_of_one_ingest_node_does_not_pause_the_body_window() {
 
 /// The coordinators reach each other, so they cannot tell the fault from banks that send nothing.
 #[tokio::test]
-#[should_panic(expected = "known issue: banks that reach no coordinator are refused as late")]
-async fn known_issue_round_waits_for_banks_that_reach_no_coordinator() {
-    let workload = "seed = 1
-        round = { duration_s = 6, min_participants = 1, dimension = 10 }
-        banks = { count = 3 }
-        arrival = { margin_s = 0.5, burst_fraction = 1.0, burst_window_s = 0.1 }
-        fault = [{ at_s = -6, action = 'bank_partition', target = 'all_coordinators', duration_s = 20 }]";
+async fn round_waits_for_banks_that_reach_no_coordinator() {
+    assert_round_waits_for_partition(9).await;
+}
+
+/// The round stays open for one more duration at most.
+#[tokio::test]
+#[should_panic(expected = "banks that reach no coordinator are refused as late")]
+async fn known_issue_round_waits_longer_than_its_duration_for_banks_that_reach_no_coordinator() {
+    assert_round_waits_for_partition(20).await;
+}
+
+async fn assert_round_waits_for_partition(duration_s: u32) {
+    let workload = &format!(
+        "seed = 1
+        round = {{ duration_s = 6, min_participants = 1, dimension = 10 }}
+        banks = {{ count = 3 }}
+        arrival = {{ margin_s = 0.5, burst_fraction = 1.0, burst_window_s = 0.1 }}
+        fault = [{{ at_s = -6, action = 'bank_partition', target = 'all_coordinators', duration_s = {duration_s} }}]"
+    );
     let (output, report) = run_simulation(workload).await;
     let (round, text) = (&report["rounds"][0], describe_output(&output));
     assert_eq!(report["violations"], json!([]), "{text}");
     assert!(
         round["refusals"]["late"].is_null(),
-        "known issue: banks that reach no coordinator are refused as late"
+        "banks that reach no coordinator are refused as late"
     );
     assert_eq!(round["honest_in_aggregate"], 3, "{text}");
 }

@@ -49,6 +49,19 @@ pub(super) fn list_coordinators(round: &Round) -> impl Iterator<Item = Principal
         .map(|member| member.id.into())
 }
 
+/// Returns the alarm for a round that would be aborted if it closed now, although its roster is large enough.
+/// Banks that cannot reach the coordinators look like absent ones, and waiting for them delays no model.
+pub(super) fn find_missing_headers(round: &Round) -> Option<RoundAlarm> {
+    let (ledger, required_count) = (&round.ledger, round.announcement.statement.min_participants);
+    let refused_count: u32 = ledger.get_refusal_counts().values().sum();
+    let header_count = ledger.get_accepted_count() + ledger.get_pending_count() + refused_count;
+    let is_missing = header_count < required_count && required_count <= round.get_bank_count();
+    is_missing.then_some(RoundAlarm::HeadersMissing {
+        header_count,
+        required_count,
+    })
+}
+
 impl DeadlineGuard {
     /// Records the heartbeats of a tick of length `elapsed`, and returns whether a majority is impaired.
     pub fn observe_overload(

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use super::{
     ClusterHealth, FlushReply, NodeHealth, RoundAlarm, RoundWait,
     body_wait::{BodyWait, Interval},
-    deadline::{DeadlineGuard, list_coordinators},
+    deadline::{DeadlineGuard, find_missing_headers, list_coordinators},
 };
 use crate::{
     Principal, SubmissionId,
@@ -123,8 +123,10 @@ impl RoundDriver {
             self.bodies.record_leader_outage(self.has_seen_outage);
         }
         if let (DriverEvent::Flushed(replies), Some(tick)) = (event, self.deadline_tick.take()) {
+            let cause = self.deadline.evaluate_flush(round, health, &replies, now);
             let tick = Tick {
-                extension_cause: self.deadline.evaluate_flush(round, health, &replies, now),
+                extension_cause: (find_missing_headers(round).map(|_| ExtensionCause::Overload))
+                    .or(cause),
                 ..tick
             };
             // If the tick extends the round, the deadline that follows it is ignored.
@@ -142,10 +144,7 @@ impl RoundDriver {
         let recovery_time = self.earliest_deadline.saturating_sub(self.last_tick_at);
         let remaining = is_open
             .then(|| Duration::from_millis(round.clock.get_remaining_ms()).max(recovery_time));
-        let next_event = remaining.or_else(|| {
-            self.bodies
-                .get_remaining_reconnect_time(round, &health.timeouts)
-        });
+        let next_event = remaining.or_else(|| self.bodies.get_remaining_time(round, health));
         let interval = match remaining > Some(QUIET_MARGIN) {
             true => QUIET_TICK_INTERVAL,
             false => TICK_INTERVAL,
@@ -217,7 +216,10 @@ impl RoundDriver {
         let extension_cause = if is_new_term || has_seen_outage {
             Some(ExtensionCause::NewTerm)
         } else {
-            is_overloaded.then_some(ExtensionCause::Overload)
+            // Once the missing headers arrive, the other banks get a whole recovery window.
+            let is_held =
+                round.clock.get_extension_ms() > 0 && find_missing_headers(round).is_some();
+            (is_overloaded || is_held).then_some(ExtensionCause::Overload)
         };
         Tick {
             // Round time stands still during an outage, whose ticks may also commit all at once.
@@ -231,10 +233,12 @@ impl RoundDriver {
         if round.phase == Phase::Open {
             let extension_ms = round.clock.get_extension_ms();
             let is_long = Duration::from_millis(extension_ms) > round.settings.recovery_window * 2;
-            if interval.is_overloaded && is_long && !self.has_reported_extension {
+            let overload =
+                (interval.is_overloaded).then_some(RoundAlarm::DeadlineExtended { extension_ms });
+            let alarm = overload.or(find_missing_headers(round));
+            if let Some(alarm) = alarm.filter(|_| is_long && !self.has_reported_extension) {
                 self.has_reported_extension = true;
-                self.alarms
-                    .push(RoundAlarm::DeadlineExtended { extension_ms });
+                self.alarms.push(alarm);
             }
             if !interval.is_outage {
                 self.service_stall_time = Duration::ZERO;
@@ -254,8 +258,11 @@ impl RoundDriver {
             self.progress = progress;
             (self.stall_time, self.service_stall_time) = (Duration::ZERO, Duration::ZERO);
         }
-        let wait = self.waits.first().filter(|_| !interval.is_outage);
-        let wait = wait.unwrap_or(&RoundWait::Leader);
+        let wait = match self.waits.iter().find(|wait| !wait.is_on_bank()) {
+            _ if interval.is_outage || self.waits.is_empty() => &RoundWait::Leader,
+            Some(wait) => wait,
+            None => return,
+        };
         let time = match wait {
             RoundWait::Leader | RoundWait::Service { .. } => &mut self.service_stall_time,
             _ => &mut self.stall_time,
@@ -277,7 +284,7 @@ impl RoundDriver {
                 coordinators: coordinators.collect(),
             }];
         }
-        let mut waits: Vec<_> = self.bodies.list_waits(round).collect();
+        let mut waits = self.bodies.list_waits(round, health);
         waits.sort_by_key(|wait| match wait {
             RoundWait::LostBody { .. } => 0,
             RoundWait::Upload { is_trickling, .. } => 2 - u8::from(*is_trickling),

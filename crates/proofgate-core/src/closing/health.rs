@@ -80,6 +80,13 @@ pub fn is_node_unknown(silence: Option<Duration>, leader_uptime: Duration) -> bo
     leader_uptime < NODE_LOST_TIMEOUT && inherited_silence.is_some_and(|it| it < NODE_DOWN_TIMEOUT)
 }
 
+impl NodeHealth {
+    /// Returns whether the node is down, slow or drained. A slow upload causes none of that.
+    pub(super) fn is_impaired(&self) -> bool {
+        self.silence >= NODE_DOWN_TIMEOUT || self.is_slow || self.is_left_out || self.is_drained
+    }
+}
+
 impl ClusterHealth {
     /// Returns the time since the latest heartbeat of `node`.
     pub fn get_silence(&self, node: Principal) -> Duration {
@@ -94,14 +101,6 @@ impl ClusterHealth {
 
     pub(super) fn is_slow(&self, node: Principal) -> bool {
         (self.nodes.iter()).any(|health| health.node == node && health.is_slow)
-    }
-
-    /// Returns whether `node` is slow or drained, or has restarted since `incarnation`. A slow upload causes none of that.
-    pub(super) fn is_impaired(&self, node: Principal, incarnation: u64) -> bool {
-        let is_impaired = |it: &NodeHealth| {
-            it.is_slow || it.is_left_out || it.is_drained || it.incarnation != incarnation
-        };
-        (self.nodes.iter()).any(|health| health.node == node && is_impaired(health))
     }
 
     /// Returns whether `node` has missed several heartbeats.

@@ -5,15 +5,14 @@
 
 mod body_wait;
 mod clock_check;
-mod congestion;
 mod deadline;
 mod driver;
 mod fold_weights;
 mod folding;
 mod health;
+mod lease;
 mod round_pacer;
 mod shared_outage;
-mod upload_rate;
 mod waits;
 
 pub use clock_check::{ClockCheck, FastClock, TickTotals};

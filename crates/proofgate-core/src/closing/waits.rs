@@ -72,6 +72,20 @@ pub enum RoundWait {
     },
 }
 
+impl RoundWait {
+    /// Returns whether only a bank can end this wait. Its lease limits it, so it is no stall.
+    pub(super) fn is_on_bank(&self) -> bool {
+        match self {
+            Self::Upload {
+                received_bytes,
+                body_bytes,
+                ..
+            } => received_bytes < body_bytes,
+            _ => matches!(self, Self::SilentBank { .. }),
+        }
+    }
+}
+
 /// A condition of a round that needs an operator's attention.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RoundAlarm {
@@ -84,6 +98,13 @@ pub enum RoundAlarm {
     DeadlineExtended {
         /// The sum of the extensions.
         extension_ms: u64,
+    },
+    /// The deadline has been extended as long, since too few banks have sent a header.
+    HeadersMissing {
+        /// The number of headers in the log.
+        header_count: u32,
+        /// The round's `min_participants`.
+        required_count: u32,
     },
     /// No reachable node holds bodies that were stored and are not yet in the durable sum.
     BodiesLost {
@@ -116,7 +137,7 @@ impl RoundAlarm {
     pub fn get_kind(&self) -> &'static str {
         match self {
             Self::SlowCoordinator { .. } => "slow_coordinator",
-            Self::DeadlineExtended { .. } => "deadline_extended",
+            Self::DeadlineExtended { .. } | Self::HeadersMissing { .. } => "deadline_extended",
             Self::BodiesLost { .. } => "bodies_lost",
             Self::UploadsSilent { .. } => "uploads_silent",
             Self::Stalled { .. } | Self::NotOpening { .. } => "round_stalled",
@@ -236,6 +257,13 @@ impl fmt::Display for RoundAlarm {
             Self::DeadlineExtended { extension_ms } => write!(
                 formatter,
                 "an overload of the coordinators has extended the deadline by {extension_ms} ms"
+            ),
+            Self::HeadersMissing {
+                header_count,
+                required_count,
+            } => write!(
+                formatter,
+                "the round stays open, since it has {header_count} headers and min_participants is {required_count}; check that banks reach the coordinators"
             ),
             Self::BodiesLost {
                 first_bank,

@@ -1,13 +1,15 @@
-//! The decisions that move bodies: which nodes a bank calls, and which nodes get the copies.
+//! The decisions that move bodies: which nodes a bank calls, when a node takes its upload, and which nodes get the copies.
 //!
 //! They are pure state machines, to which the caller passes the time. `tests/overload` runs them on nodes with finite resources.
 
+mod admission;
 mod copy_calls;
 mod partners;
 mod upload_targets;
 
 use std::time::Duration;
 
+pub use admission::{ADMISSION_INTERVAL, Admission, Bottleneck, NodeLoad};
 pub use copy_calls::CopyCalls;
 pub use partners::{CopyContext, PARTNER_DELAY_WINDOW, Partners};
 pub use upload_targets::{HeldBytes, NextStep, UploadTargets};

@@ -299,11 +299,6 @@ impl UploadTargets {
         running.any(|it| self.has_lead(it, own_bytes))
     }
 
-    /// Returns whether `node` is known to have a part of the body.
-    pub fn has_bytes(&self, node: Principal) -> bool {
-        (self.find_running(node)).is_some_and(|index| self.targets[index].held_bytes > 0)
-    }
-
     /// Lists the nodes that the bank prefers to `callee` and whose calls have stalled.
     pub fn list_unreachable(&self, callee: Principal, now: Instant) -> Vec<Principal> {
         let preferred = (self.targets.iter()).take_while(|it| it.node != callee);

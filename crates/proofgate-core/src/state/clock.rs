@@ -30,7 +30,7 @@ pub enum ExtensionCause {
     NewTerm,
     /// The leader did not tick for longer than the cap on one tick.
     TickGap,
-    /// A majority of the coordinators is slow to log headers, or down.
+    /// A majority of the coordinators is slow to log headers, or down. Or too few headers have reached them.
     Overload,
     /// A minority is slow to log headers at the deadline.
     SlowCoordinator,
@@ -92,7 +92,7 @@ impl RoundClock {
         self.extension_ms
     }
 
-    /// Returns the most time that bodies get after the deadline.
+    /// Returns the body window.
     pub fn get_body_window_ms(&self) -> u64 {
         self.body_window_ms
     }

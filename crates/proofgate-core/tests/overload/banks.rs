@@ -6,13 +6,12 @@ use std::{
 };
 
 use proofgate_core::{flow::*, state::*, timeouts::STALL_TIMEOUT, *};
-use proofgate_proof::ProvenUpdate;
 use rand::{RngExt, rngs::StdRng};
 
 use crate::{
     nodes::{Sender, Status},
     scenario::Scenario,
-    support::{derive_key, get_id},
+    support::{create_unproven_submission, get_id},
     world::{End, World},
 };
 
@@ -38,19 +37,11 @@ pub struct Bank {
 }
 
 impl Bank {
-    /// The submissions have the right form. The simulated verifiers read no proof.
+    /// The simulated verifiers read no proof.
     pub fn draw_banks(scenario: &Scenario, round: &Round, rng: &mut StdRng) -> Vec<Self> {
-        let context = round.to_context();
-        let mut commitment = vec![0; context.parameters.get_commitment_len() - 32];
-        commitment.extend(Digest::compute(&[]).0);
-        let update = ProvenUpdate {
-            commitment,
-            proof: Vec::new(),
-            masked_update: Vec::new(),
-        };
         let last_start = scenario.get_deadline() - Duration::from_secs(1);
         let draw_bank = |bank: BankId| {
-            let submission = Submission::sign(&context, bank, &update, &derive_key(bank, 0));
+            let submission = create_unproven_submission(round, bank);
             Self {
                 id: get_id(&submission),
                 submission: Some(submission),

@@ -41,6 +41,7 @@ struct Heartbeat {
     copy_delays: Vec<(Principal, u32)>,
     coordinator_delays: Vec<(CoordinatorId, u32)>,
     write_rate: u32,
+    capacity: Option<u32>,
     is_disk_slow: bool,
     is_overloaded: bool,
     is_backlogged: bool,
@@ -72,6 +73,7 @@ impl View {
             is_slow: false,
             copy_delays: &[],
             write_rate: 0,
+            capacity: None,
         };
         Self::new(nodes.map(to_candidate).collect(), registry, BTreeSet::new())
     }
@@ -179,15 +181,17 @@ impl World {
         let [inbound, cpu, disk] =
             [Kind::Inbound, Kind::Cpu, Kind::Disk].map(|it| self.get_delay(node, it));
         let is_coordinator = node.role == Role::Coordinator;
+        let is_backlogged = self.has_backlog(node) || disk + cpu > Duration::from_millis(500);
         let (uploads, state) = (self.list_uploads(node), self.get_node(node));
         let mut heartbeat = Heartbeat {
             received_at: Duration::ZERO,
             copy_delays: state.partners.list_delays(instant),
             coordinator_delays: state.coordinator_delays.clone().into_iter().collect(),
             write_rate: state.write_rate as u32,
+            capacity: state.admission.get_capacity(instant),
             is_disk_slow: is_coordinator && disk >= SLOW_SYNC_DURATION,
             is_overloaded: is_coordinator && inbound + cpu + 2 * disk >= get_timeouts().slow_header,
-            is_backlogged: uploads.iter().any(|it| it.is_blocked),
+            is_backlogged,
             uploads,
             completed_upload_count: state.completed_upload_count,
         };
@@ -220,6 +224,7 @@ impl World {
             is_slow: slow_nodes.contains(&node) || unreadable.contains(&node),
             copy_delays: &heartbeat.copy_delays,
             write_rate: heartbeat.write_rate,
+            capacity: heartbeat.capacity,
         });
         View::new(candidates.collect(), registry, slow_nodes)
     }

@@ -82,15 +82,14 @@ fn light_burst_is_sealed_within_a_second_and_is_deterministic() {
 }
 
 #[test]
-#[should_panic(expected = "banks send their bodies again")]
-fn known_issue_throughput_holds_on_overloaded_links() {
+fn throughput_holds_on_overloaded_links() {
     for factor in LOAD_FACTORS {
         check_overload(&create_overload(LINK, factor));
     }
 }
 
 #[test]
-#[should_panic(expected = "banks send their bodies again")]
+#[should_panic(expected = "coordinators store bodies")]
 fn known_issue_throughput_holds_on_overloaded_cpus() {
     for factor in LOAD_FACTORS {
         check_overload(&create_overload(&[Kind::Cpu], factor));
@@ -98,8 +97,7 @@ fn known_issue_throughput_holds_on_overloaded_cpus() {
 }
 
 #[test]
-#[should_panic(expected = "banks send their bodies again")]
-fn known_issue_throughput_holds_on_overloaded_disks() {
+fn throughput_holds_on_overloaded_disks() {
     for factor in LOAD_FACTORS {
         check_overload(&create_overload(&[Kind::Disk], factor));
     }
@@ -117,8 +115,7 @@ fn throughput_holds_on_overloaded_verifiers() {
 
 /// The peak of the consortium's round, on eight machines with cloud disks, two of which are lost.
 #[test]
-#[should_panic(expected = "an alarm is false")]
-fn known_issue_throughput_holds_on_cloud_disks_with_a_site_lost() {
+fn throughput_holds_on_cloud_disks_with_a_site_lost() {
     let scenario = Scenario {
         ingest_count: 8,
         shares_machines: true,
@@ -130,6 +127,25 @@ fn known_issue_throughput_holds_on_cloud_disks_with_a_site_lost() {
         ..Scenario::create_light()
     };
     check_overload(&scenario.with_rate(&[Kind::Disk], 125.0 * MIB));
+}
+
+/// As after a change of route. The banks' links are slow, so each node must take about 60 uploads at once.
+#[test]
+fn delay_that_uploads_do_not_cause_costs_little() {
+    let scenario = Scenario {
+        bank_count: 600,
+        bank_rates: vec![4.0 * MBIT],
+        burst: Duration::from_secs(8),
+        ..Scenario::create_light()
+    };
+    let usual_s = run_scenario(&scenario).turnaround_s;
+    let unrelated_delay = Duration::from_millis(200);
+    let report = run_scenario(&Scenario {
+        unrelated_delay,
+        ..scenario
+    });
+    check_no_reaction(&report);
+    assert!(report.turnaround_s < usual_s + 5.0);
 }
 
 #[test]
@@ -157,8 +173,7 @@ fn known_issue_slow_site_costs_at_most_two_seconds_more_than_a_lost_one() {
 }
 
 #[test]
-#[should_panic(expected = "a dead upload delays the round")]
-fn known_issue_dead_upload_costs_about_16_seconds_at_any_size() {
+fn dead_upload_costs_about_16_seconds_at_any_size() {
     for scenario in [Scenario::create_light(), create_large_model()] {
         let report = run_scenario(&Scenario {
             dead_count: 3,

@@ -20,6 +20,7 @@ pub struct Node {
     pub is_dead: bool,
     pub view: Rc<View>,
     pub partners: Partners,
+    pub admission: Admission,
     /// The queueing delay of the latest poll of each coordinator.
     pub coordinator_delays: BTreeMap<CoordinatorId, u32>,
     /// The bytes of bodies per second, averaged over a second.
@@ -64,6 +65,7 @@ pub struct Transfer {
     status_at: Duration,
     opened_at: Duration,
     last_byte_at: Option<Duration>,
+    is_granted: bool,
     is_received: bool,
     is_synced: bool,
     copy_calls: CopyCalls,
@@ -84,6 +86,7 @@ impl Node {
             is_dead: false,
             view,
             partners: Partners::default(),
+            admission: Admission::default(),
             coordinator_delays: BTreeMap::new(),
             write_rate: 0.0,
             completed_upload_count: 0,
@@ -135,13 +138,12 @@ impl World {
             status_at: self.now,
             opened_at: self.now,
             last_byte_at: None,
+            is_granted: matches!(sender, Sender::Holder { .. }),
             is_received: false,
             is_synced: false,
             copy_calls: CopyCalls::new(COPY_COUNT - 1),
             copies: Vec::new(),
         };
-        let is_earlier = |it: &Transfer| (it.bank, it.node) == (bank, node) && !it.is_received;
-        let earlier = (self.transfers.iter()).find_map(|(&id, it)| is_earlier(it).then_some(id));
         self.transfers.insert(id, transfer);
         let state = &self.nodes[&node];
         let is_taken = state.bodies.contains_key(&bank)
@@ -155,8 +157,70 @@ impl World {
         if !is_taken {
             return self.end_transfer(id, Status::Failed);
         }
-        (earlier.into_iter()).for_each(|id| self.end_transfer(id, Status::Failed));
+        if matches!(sender, Sender::Holder { .. }) {
+            return self.start_transfer(id);
+        }
+        let resumes = state.bodies.contains_key(&bank);
+        let body_length = self.body_bytes as usize;
+        (self.get_node(node).admission).add_upload(id, resumes, body_length);
+        self.grant_uploads(node);
+    }
+
+    /// Takes the body over from any earlier transfer.
+    fn start_transfer(&mut self, id: u64) {
+        let Some(transfer) = self.transfers.get_mut(&id) else {
+            return;
+        };
+        (transfer.is_granted, transfer.opened_at, transfer.status_at) = (true, self.now, self.now);
+        let (bank, node) = (transfer.bank, transfer.node);
+        let is_earlier = |(&other, it): (&u64, &Transfer)| {
+            let is_writing = (it.bank, it.node) == (bank, node) && it.is_granted && !it.is_received;
+            (is_writing && other != id).then_some(other)
+        };
         self.get_node(node).bodies.entry(bank).or_default();
+        if let Some(earlier) = self.transfers.iter().find_map(is_earlier) {
+            self.end_transfer(earlier, Status::Failed);
+        }
+    }
+
+    fn grant_uploads(&mut self, node: Principal) {
+        let instant = self.get_instant();
+        for id in self.get_node(node).admission.grant_uploads(instant) {
+            // The credit must reach the bank before its bytes flow.
+            let round_trip = self.get_round_trip(End::Node(node), End::Bank);
+            self.schedule(round_trip.unwrap(), move |world| world.start_transfer(id));
+        }
+    }
+
+    /// Measures the load of `node`, adjusts its limit, and repeats that.
+    pub fn control_admission(&mut self, node: Principal) {
+        let registry = &self.cluster.state.registry;
+        let remote = self.list_coordinators().into_iter();
+        let remote = remote.filter(|&it| registry.count_sites([node, it]) == 2);
+        let round_trips =
+            remote.filter_map(|it| self.get_round_trip(End::Node(node), End::Node(it)));
+        let Some(round_trip) = round_trips.min() else {
+            return;
+        };
+        let is_in_burst = self.now + self.scenario.burst / 2 > self.scenario.get_deadline();
+        let load = NodeLoad {
+            round_trip: round_trip + self.scenario.unrelated_delay * u32::from(is_in_burst),
+            write_time: self.get_delay(node, Kind::Disk),
+            write_rate: self.nodes[&node].write_rate as u32,
+        };
+        self.schedule(round_trip, move |world| {
+            let instant = world.get_instant();
+            if world.transfers.values().any(|it| it.node == node) {
+                world.get_node(node).admission.adjust_limit(load, instant);
+            }
+            world.grant_uploads(node);
+            let pause = ADMISSION_INTERVAL.saturating_sub(round_trip);
+            world.schedule(pause, move |world| world.control_admission(node));
+        });
+    }
+
+    pub fn has_backlog(&self, node: Principal) -> bool {
+        self.nodes[&node].admission.get_backlog().is_some()
     }
 
     /// A whole body is stored even if its sender has left.
@@ -175,6 +239,8 @@ impl World {
             self.discarded.push((transfer.node, byte_count));
         }
         (transfer.copies.iter()).for_each(|copy| self.cancel_transfer(copy.id));
+        self.get_node(transfer.node).admission.remove_upload(id);
+        self.grant_uploads(transfer.node);
     }
 
     fn end_transfer(&mut self, id: u64, status: Status) {
@@ -229,11 +295,12 @@ impl World {
             } else {
                 if self.now >= transfer.status_at {
                     let held_bytes = self.get_held_bytes(transfer.node, transfer.bank);
+                    let held_bytes = transfer.is_granted.then_some(held_bytes);
                     let partners = transfer.list_open_copies().map(|it| it.partner).collect();
-                    self.send_status(id, Status::InProgress(Some(held_bytes), partners));
+                    self.send_status(id, Status::InProgress(held_bytes, partners));
                     self.transfers.get_mut(&id).unwrap().status_at = self.now + STATUS_INTERVAL;
                 }
-                if self.transfers[&id].is_upload() {
+                if self.transfers[&id].is_upload() && self.transfers[&id].is_granted {
                     self.step_copies(id);
                 }
             }
@@ -319,7 +386,10 @@ impl World {
 
     /// Lists the flow of each transfer that lacks bytes, and the ids of those.
     pub fn list_transfer_flows(&self) -> (Vec<Flow>, Vec<u64>) {
-        let open = self.transfers.iter().filter(|(_, it)| !it.is_received);
+        let open = self
+            .transfers
+            .iter()
+            .filter(|(_, it)| it.is_granted && !it.is_received);
         let mut copy_counts = BTreeMap::<_, f64>::new();
         for (_, transfer) in open.clone() {
             if let Sender::Holder { node, .. } = transfer.sender {
@@ -399,7 +469,8 @@ impl World {
             !(self.get_delay(node, Kind::Disk) + self.get_delay(node, Kind::Cpu)).is_zero();
         let to_progress = |transfer: &Transfer| {
             let idle_time = self.now - transfer.last_byte_at.unwrap_or(transfer.opened_at);
-            let is_blocked = transfer.is_received || (is_limited && idle_time <= STEP);
+            let is_blocked =
+                !transfer.is_granted || transfer.is_received || (is_limited && idle_time <= STEP);
             UploadProgress {
                 submission: self.banks[transfer.bank].id,
                 received_bytes: self.get_held_bytes(node, transfer.bank).received,

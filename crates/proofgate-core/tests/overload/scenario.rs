@@ -29,6 +29,8 @@ pub struct Scenario {
     pub bank_rates: Vec<f64>,
     /// The uploads start at random within this time, which ends 1 s before the deadline.
     pub burst: Duration,
+    /// A delay that every node measures from the middle of the burst on, and that no upload causes.
+    pub unrelated_delay: Duration,
     pub fault: Option<Fault>,
 }
 
@@ -72,6 +74,7 @@ impl Scenario {
             dead_count: 0,
             bank_rates: vec![100.0 * MBIT],
             burst: Duration::from_secs(12),
+            unrelated_delay: Duration::ZERO,
             fault: None,
         }
     }

@@ -137,6 +137,7 @@ impl World {
         for node in Vec::from_iter(self.nodes.keys().copied()) {
             self.send_heartbeat(node);
             self.poll_coordinators(node);
+            self.control_admission(node);
         }
         self.drive_round(closing::DriverEvent::Resumed);
         let is_running = |round: &Round| round.is_deciding() && round.abort_request.is_none();

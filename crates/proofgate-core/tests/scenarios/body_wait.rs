@@ -85,6 +85,11 @@ impl Scenario {
         move |now_ms| Some((length - 10 - now_ms / 200 % 2 * 100, false))
     }
 
+    /// With `silence_timeout`, the upload limit is two body windows.
+    fn assert_upload_limit(&self, waited_ms: u64) {
+        self.assert_whole_window(waited_ms - self.window_ms);
+    }
+
     fn assert_whole_window(&self, waited_ms: u64) {
         let expected = self.window_ms..self.window_ms + 500;
         assert!(expected.contains(&waited_ms), "waited {waited_ms} ms");
@@ -148,7 +153,7 @@ fn bank_gets_time_to_notice_a_stall_and_to_reconnect() {
 
 /// The samples of the outage, and the few bytes before it, must not count as the rate of the link.
 #[test]
-fn bank_whose_outage_ends_at_the_deadline_gets_the_whole_window_and_time_to_resume() {
+fn bank_whose_outage_ends_at_the_deadline_is_awaited_until_the_upload_limit() {
     for is_open_during_outage in [false, true] {
         let mut scenario = Scenario::start(1_000);
         let approach_end = scenario.approach_end();
@@ -158,7 +163,7 @@ fn bank_whose_outage_ends_at_the_deadline_gets_the_whole_window_and_time_to_resu
             20_900..22_500 => Some((now_ms / 200, false)),
             _ => approach_end(now_ms),
         });
-        scenario.assert_whole_window(waited_ms - RESUMPTION_ALLOWANCE.as_millis() as u64);
+        scenario.assert_upload_limit(waited_ms);
     }
 }
 
@@ -234,7 +239,7 @@ fn uploads_that_die_apart_or_among_working_ones_are_no_shared_outage() {
 }
 
 #[test]
-fn bank_that_resumes_before_the_deadline_gets_the_whole_window_and_is_named() {
+fn bank_that_is_always_about_to_finish_is_awaited_until_the_upload_limit_and_is_named() {
     let mut scenario = Scenario::start(1_000);
     let (approach_end, mut waits) = (scenario.approach_end(), Vec::new());
     let waited_ms = scenario.wait_for_refusal(|leader, now_ms| {
@@ -243,7 +248,7 @@ fn bank_that_resumes_before_the_deadline_gets_the_whole_window_and_is_named() {
         }
         approach_end(now_ms).filter(|_| now_ms > 19_500)
     });
-    scenario.assert_whole_window(waited_ms);
+    scenario.assert_upload_limit(waited_ms);
     assert_matches!(
         &waits[..],
         [RoundWait::Upload { bank: BankId(2), node, is_trickling: true, .. }] if *node == get_ingest(1)
@@ -251,26 +256,9 @@ fn bank_that_resumes_before_the_deadline_gets_the_whole_window_and_is_named() {
 }
 
 #[test]
-fn upload_that_cannot_finish_gets_only_the_time_to_reconnect() {
-    let waited_ms =
-        Scenario::start(1_000).wait_for_refusal(|_, now_ms| Some((now_ms / 200, false)));
-    assert_eq!(waited_ms, 1_000);
-}
-
-#[test]
-fn many_slow_uploads_get_the_whole_window_because_they_may_share_a_bottleneck() {
+fn upload_that_cannot_finish_by_the_limit_gets_one_window() {
     let mut scenario = Scenario::start(1_000);
-    let other = scenario.cluster.prepare_valid(3);
-    scenario.cluster.submit(&other);
-    let waited_ms = scenario.wait_for_refusal(|leader, now_ms| {
-        leader.get_node(get_ingest(2)).uploads = vec![UploadProgress {
-            submission: other.header.statement.compute_id(),
-            received_bytes: now_ms / 200,
-            is_blocked: false,
-            idle_ms: 0,
-        }];
-        Some((now_ms / 200, false))
-    });
+    let waited_ms = scenario.wait_for_refusal(|_, now_ms| Some((now_ms / 200, false)));
     scenario.assert_whole_window(waited_ms);
 }
 
@@ -327,10 +315,11 @@ fn blocked_upload_is_neither_silent_nor_slow_and_gets_one_window() {
 }
 
 #[test]
-fn failure_of_a_node_restarts_a_recent_silence_once() {
-    for (header_at_ms, expected_ms) in [(17_600, 1_600), (1_000, 1_000)] {
-        let waited_ms = Scenario::start(header_at_ms).wait_for_refusal(|leader, now_ms| {
-            let silence_ms = now_ms.saturating_sub(18_000) % 2_000;
+fn failure_of_a_node_after_the_deadline_restarts_the_silence_once() {
+    for (failure_at_ms, expected_ms) in [(DEADLINE_MS + 600, 2_600), (DEADLINE_MS + 1_200, 1_000)] {
+        let waited_ms = Scenario::start(17_600).wait_for_refusal(|leader, now_ms| {
+            let age_ms = now_ms.checked_sub(failure_at_ms);
+            let silence_ms = age_ms.map_or(0, |it| 1_500 * u64::from(it % 800 < 400));
             leader.get_node(get_ingest(2)).silence = Duration::from_millis(silence_ms);
             None
         });
@@ -408,15 +397,6 @@ fn late_heartbeats_and_the_backlog_of_other_banks_do_not_excuse_a_silent_bank() 
 }
 
 #[test]
-fn overloaded_minority_pauses_the_silence_for_one_recovery_window() {
-    let waited_ms = Scenario::start(19_000).wait_for_refusal(|leader, _| {
-        leader.get_node(get_ingest(2)).is_overloaded = true;
-        None
-    });
-    assert_eq!(waited_ms, 1_800);
-}
-
-#[test]
 fn new_leader_restarts_the_wait() {
     let mut scenario = Scenario::start(19_000);
     scenario.leader.run_for(&mut scenario.cluster, 1_800);
@@ -447,7 +427,7 @@ fn failure_of_the_service_restarts_the_window_of_an_upload_in_progress() {
         // The window restarts at the last tick of the failure.
         let restarted_ms = (scenario.leader.now - TICK_INTERVAL).as_millis() as u64 - DEADLINE_MS;
         let waited_ms = scenario.wait_for_refusal(|_, now_ms| approach_end(now_ms));
-        scenario.assert_whole_window(waited_ms - restarted_ms);
+        scenario.assert_upload_limit(waited_ms - restarted_ms);
     }
 }
 
@@ -487,7 +467,7 @@ fn accepted_bodies_without_a_live_holder_raise_an_alarm_and_end_the_round() {
     let aborted_at_ms = leader.run_until(&mut cluster, |_, cluster| {
         cluster.get_round().abort_request.is_some()
     });
-    assert_eq!(aborted_at_ms, DEADLINE_MS + DEADLINE_MS / 2 + 200);
+    assert_eq!(aborted_at_ms, DEADLINE_MS + DEADLINE_MS / 2);
     cluster.advance();
     let reason = AbortReason::DataLost { lost_count: 2 };
     assert_eq!(
@@ -541,15 +521,26 @@ fn silence_that_the_leader_has_caused_raises_an_alarm_only_if_it_lasts() {
 fn new_leader_awaits_the_silent_uploads_of_three_banks_for_the_whole_window() {
     for other_banks in [&[3][..], &[3, 4]] {
         let mut scenario = Scenario::start(1_000);
+        let mut ids = vec![get_id(&scenario.submission)];
         for &bank in other_banks {
             let other = scenario.cluster.prepare_valid(bank);
             scenario.cluster.submit(&other);
             report_round_trip(&mut scenario.leader, &other, 0);
+            ids.push(get_id(&other));
         }
         scenario.leader.run_for(&mut scenario.cluster, 10_000);
         let last_tick_at = scenario.leader.now - QUIET_TICK_INTERVAL;
         scenario.leader.driver = RoundDriver::take_over(last_tick_at);
-        let waited_ms = scenario.wait_for_refusal(|_, _| None);
+        let waited_ms = scenario.wait_for_refusal(|leader, now_ms| {
+            let create_upload = |&submission| UploadProgress {
+                submission,
+                received_bytes: 100,
+                is_blocked: false,
+                idle_ms: now_ms as u32 - 2_000,
+            };
+            leader.get_node(get_ingest(2)).uploads = ids.iter().map(create_upload).collect();
+            None
+        });
         match other_banks.len() {
             1 => assert_eq!(waited_ms, 1_000),
             _ => scenario.assert_whole_window(waited_ms),

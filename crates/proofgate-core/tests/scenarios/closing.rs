@@ -112,6 +112,45 @@ fn impaired_majority_keeps_the_round_open_until_it_recovers_or_the_limit_is_reac
     }
 }
 
+/// Banks that reach no coordinator look like absent ones. The round needs two headers.
+#[test]
+fn round_without_enough_headers_stays_open_for_one_more_duration_at_most() {
+    for (headers_at_ms, expected_ms) in [
+        (19_000, DURATION_MS),
+        (30_000, 31_000),
+        (u64::MAX, 2 * DURATION_MS),
+    ] {
+        let settings = RoundSettings {
+            duration: Duration::from_millis(DURATION_MS),
+            ..create_settings()
+        };
+        let mut cluster = Cluster::create_empty();
+        for operation in list_setup_operations(settings, BANK_COUNT) {
+            cluster.operate(operation).unwrap();
+        }
+        cluster.advance();
+        let mut submissions = vec![cluster.prepare_valid(0), cluster.prepare_valid(1)];
+        let mut leader = TestLeader::new(&cluster);
+        let closed_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
+            if leader.now.as_millis() as u64 > headers_at_ms {
+                submissions
+                    .drain(..)
+                    .for_each(|it| assert_eq!(cluster.submit(&it), None));
+            }
+            cluster.get_round().phase != Phase::Open
+        });
+        assert_eq!(closed_at_ms, expected_ms);
+        let alarm = RoundAlarm::HeadersMissing {
+            header_count: 0,
+            required_count: 2,
+        };
+        assert_eq!(
+            leader.alarms,
+            Vec::from_iter((expected_ms > DURATION_MS).then_some(alarm))
+        );
+    }
+}
+
 #[test]
 fn distant_coordinators_cause_no_extension() {
     let (closed_at_ms, leader) = close_round(|leader, _| {

@@ -1,7 +1,5 @@
 //! The leader's driver: congested links of the service pause the body window, and slow banks do not.
 
-use std::time::Duration;
-
 use proofgate_core::{closing::*, state::*, *};
 
 use crate::support::{cluster::*, driver::*, *};
@@ -23,7 +21,7 @@ impl Scenario {
     fn start(upload_count: u32) -> Self {
         let body_length = Cluster::start().prepare_valid(0).body.len();
         let settings = RoundSettings {
-            duration: Duration::from_millis(DEADLINE_MS),
+            duration: RoundSettings::default().duration,
             min_upload_rate: MIN_RATE as u32,
             ..create_settings()
         };
@@ -33,6 +31,7 @@ impl Scenario {
         }
         cluster.advance();
         cluster.accept_banks(0..SUBMISSION_COUNT - upload_count);
+        cluster.tick(cluster.get_round().clock.get_remaining_ms() - DEADLINE_MS);
         let mut leader = TestLeader::new(&cluster);
         leader.run_for(&mut cluster, START_MS);
         let uploads = (SUBMISSION_COUNT - upload_count..SUBMISSION_COUNT).map(|bank| {
@@ -100,9 +99,10 @@ fn uploads_that_share_a_saturated_link_are_awaited() {
     assert!(waited_ms > 3 * window_ms, "{waited_ms} ms");
 }
 
+/// Neither would finish within a quarter of the round.
 #[test]
 fn half_of_the_banks_or_trickles_do_not_pause_the_window() {
-    for (upload_count, rate) in [(30, 0.04), (60, 0.01)] {
+    for (upload_count, rate) in [(30, 0.01), (60, 0.01)] {
         let scenario = Scenario::start(upload_count);
         let window_ms = scenario.get_window_ms();
         let (refusal_count, waited_ms) = scenario.run_uploads(|_, _| rate);
@@ -111,16 +111,13 @@ fn half_of_the_banks_or_trickles_do_not_pause_the_window() {
     }
 }
 
-/// The leader sees the same progress as from slow banks, which must not pause the window.
+/// The leader sees the same progress as from slow banks, and awaits both.
 #[test]
-#[should_panic(expected = "known issue: a congestion refuses half of the banks")]
-fn known_issue_half_of_the_banks_on_a_saturated_link_are_awaited() {
-    let (refusal_count, _) =
-        Scenario::start(30).run_uploads(|_, open_count| 1.2 / open_count as f64);
-    assert_eq!(
-        refusal_count, 0,
-        "known issue: a congestion refuses half of the banks"
-    );
+fn any_minority_of_the_banks_on_a_saturated_link_is_awaited() {
+    for upload_count in [1, 5, 30] {
+        let get_rate = |_, open_count| 0.04 * upload_count as f64 / open_count as f64;
+        assert_eq!(Scenario::start(upload_count).run_uploads(get_rate).0, 0);
+    }
 }
 
 #[test]

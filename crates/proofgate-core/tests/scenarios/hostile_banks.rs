@@ -51,8 +51,7 @@ fn drained_node_does_not_pause_the_body_window() {
     }
     let window_ms = cluster.get_round().clock.get_body_window_ms();
     let refused_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
-        let received_bytes =
-            submission.body.len() as u64 - 1_000 + leader.now.as_millis() as u64 % 999;
+        let received_bytes = leader.now.as_millis() as u64 / 200;
         leader.get_node(get_ingest(1)).uploads =
             vec![create_upload(&submission, received_bytes, 0)];
         cluster.get_outcome(&submission).is_some()

@@ -16,6 +16,7 @@ mod formats;
 mod holders;
 mod hostile_banks;
 mod lease_queue;
+mod leases;
 mod operations;
 mod outages;
 mod protobuf;

@@ -204,68 +204,39 @@ fn each_node_that_becomes_slow_restarts_the_body_window_once() {
     );
 }
 
-/// Ingest node 1 receives the body, as a spare node does from a bank that reaches no other.
 #[test]
-fn body_window_doubles_if_the_receiving_node_is_impaired_after_the_deadline() {
-    check_window_counts(|node, is_impaired| node.is_left_out = is_impaired);
-    check_window_counts(|node, is_impaired| node.is_drained = is_impaired);
-    check_window_counts(|node, is_impaired| node.incarnation = is_impaired.into());
-    check_window_counts(|node, is_down| node.silence = NODE_LOST_TIMEOUT * u32::from(is_down));
-}
-
-#[test]
-fn body_window_doubles_only_once_if_the_receiving_node_keeps_leaving_the_placement() {
-    for (removed_id, window_count) in [(2, 1), (1, 2)] {
-        check_window_count(1, window_count, |leader| {
-            let age_s = leader.now.as_secs().checked_sub(DEADLINE_MS / 1_000 + 3);
-            leader.get_node(get_ingest(removed_id)).is_left_out =
-                age_s.is_some_and(|it| it % 2 == 0);
-        });
+fn node_that_fails_after_the_deadline_restarts_the_body_window_once() {
+    let failures: [fn(&mut NodeHealth, bool); 4] = [
+        |node, is_failed| node.is_left_out = is_failed,
+        |node, is_failed| node.is_drained = is_failed,
+        |node, is_failed| node.incarnation = is_failed.into(),
+        |node, is_failed| node.silence = NODE_LOST_TIMEOUT * u32::from(is_failed),
+    ];
+    for set_failed in failures {
+        // The node fails long before the deadline, or in every other second from 3 s after it on.
+        for (start_ms, period_ms, expected_ms) in [(5_000, u64::MAX, 0), (23_000, 2_000, 3_000)] {
+            let (mut cluster, mut leader) = start_round();
+            let submission = cluster.prepare_valid(2);
+            cluster.submit(&submission);
+            let window_ms = cluster.get_round().clock.get_body_window_ms();
+            let refused_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
+                let age_ms = (leader.now.as_millis() as u64).checked_sub(start_ms);
+                let is_failed = age_ms.is_some_and(|it| it % period_ms < period_ms / 2);
+                set_failed(leader.get_node(get_ingest(1)), is_failed);
+                record_poll(leader, &submission);
+                cluster.get_outcome(&submission).is_some()
+            });
+            assert_eq!(refused_at_ms, DEADLINE_MS + expected_ms + window_ms);
+        }
     }
 }
 
-fn check_window_counts(set_impaired: fn(&mut NodeHealth, bool)) {
-    for (impaired_id, impaired_ms, received_bytes, window_count) in [
-        (1, 5_000..u64::MAX, 1, 2),
-        (1, DEADLINE_MS + 3_000..DEADLINE_MS + 3_500, 1, 2),
-        (1, DEADLINE_MS - 1_500..DEADLINE_MS - 1_000, 1, 1),
-        (1, 5_000..u64::MAX, 0, 1),
-        (2, 5_000..u64::MAX, 1, 1),
-    ] {
-        println!("node {impaired_id} is impaired during {impaired_ms:?}");
-        check_window_count(received_bytes, window_count, |leader| {
-            let is_impaired = impaired_ms.contains(&(leader.now.as_millis() as u64));
-            set_impaired(leader.get_node(get_ingest(impaired_id)), is_impaired);
-        });
-    }
-}
-
-/// Checks that a body of which ingest node 1 has `received_bytes` is refused after `window_count` body windows.
-fn check_window_count(
-    received_bytes: u64,
-    window_count: u64,
-    update_health: impl Fn(&mut TestLeader),
-) {
-    let (mut cluster, mut leader) = start_round();
-    let submission = cluster.prepare_valid(2);
-    cluster.submit(&submission);
-    let receiver = leader.get_node(get_ingest(1));
-    receiver.is_upload_target = false;
-    receiver.uploads.push(UploadProgress {
-        submission: submission.header.statement.compute_id(),
-        received_bytes,
-        is_blocked: false,
-        idle_ms: 0,
-    });
-    let expected_ms = DEADLINE_MS + window_count * cluster.get_round().clock.get_body_window_ms();
-    let refused_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
-        update_health(leader);
-        cluster.get_outcome(&submission).is_some()
-    });
-    assert!(
-        refused_at_ms.abs_diff(expected_ms) < 500,
-        "refused at {refused_at_ms} ms; expected {expected_ms} ms"
-    );
+fn record_poll(leader: &mut TestLeader, submission: &Submission) {
+    leader.health.nodes[0].bank_polls = vec![BankPoll {
+        submission: get_id(submission),
+        round_trip_ms: None,
+        age_ms: 0,
+    }];
 }
 
 #[test]
@@ -276,6 +247,7 @@ fn backlog_of_a_slow_node_pauses_the_window_only_if_a_missing_body_may_need_the_
         let (mut cluster, mut leader) = start_round();
         let submission = cluster.prepare_valid(2);
         cluster.submit(&submission);
+        record_poll(&mut leader, &submission);
         let node = leader.get_node(get_ingest(1));
         (node.is_slow, node.is_backlogged) = (true, true);
         node.is_upload_target = is_upload_target;

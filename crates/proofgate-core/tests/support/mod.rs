@@ -337,6 +337,19 @@ pub fn alter_header(
     }
 }
 
+/// Returns a submission whose commitment and header have the right form at any dimension. Its body is no proof.
+pub fn create_unproven_submission(round: &Round, bank: BankId) -> Submission {
+    let context = round.to_context();
+    let mut commitment = vec![0; context.parameters.get_commitment_len() - 32];
+    commitment.extend(Digest::compute(&[]).0);
+    let update = proofgate_proof::ProvenUpdate {
+        commitment,
+        proof: Vec::new(),
+        masked_update: Vec::new(),
+    };
+    Submission::sign(&context, bank, &update, &derive_key(bank, 0))
+}
+
 pub fn get_id(submission: &Submission) -> SubmissionId {
     submission.header.statement.compute_id()
 }

@@ -10,7 +10,7 @@ use super::budget::Budget;
 use crate::run_blocking;
 
 /// Enough to keep a network disk busy, without a thread for every transfer.
-pub(super) const MAX_CONCURRENT_WRITES: usize = 32;
+const MAX_CONCURRENT_WRITES: usize = 32;
 
 /// After a failed write or read, the node gets no new bodies for this long.
 pub(super) const DISK_ERROR_WINDOW: Duration = Duration::from_secs(5);
@@ -50,13 +50,20 @@ pub(super) struct Resources {
 
 /// The writes and commits that are in progress.
 pub(super) struct DiskQueue {
-    pub(super) writers: Arc<Semaphore>,
-    /// Their number, and when one last completed or the queue stopped being empty.
-    pub(super) activity: Arc<Mutex<(usize, Instant)>>,
+    writers: Arc<Semaphore>,
+    activity: Arc<Mutex<Activity>>,
 }
 
-/// One operation in a [`DiskQueue`].
-pub(super) struct OperationGuard(Arc<Mutex<(usize, Instant)>>);
+struct Activity {
+    operation_count: usize,
+    /// When an operation last completed, or the queue stopped being empty.
+    advanced_at: Instant,
+    /// The longest operation since [`DiskQueue::take_write_time`].
+    longest_operation: Duration,
+}
+
+/// One operation in a [`DiskQueue`], and its start.
+pub(super) struct OperationGuard(Arc<Mutex<Activity>>, Instant);
 
 impl Resources {
     /// Returns the recent bytes, with `byte_count`.
@@ -81,13 +88,37 @@ impl Resources {
 }
 
 impl DiskQueue {
-    pub fn begin_operation(&self) -> OperationGuard {
-        let (operation_count, advanced_at) = &mut *self.activity.lock();
-        if *operation_count == 0 {
-            *advanced_at = Instant::now();
+    pub fn new() -> Self {
+        let activity = Activity {
+            operation_count: 0,
+            advanced_at: Instant::now(),
+            longest_operation: Duration::ZERO,
+        };
+        Self {
+            writers: Arc::new(Semaphore::new(MAX_CONCURRENT_WRITES)),
+            activity: Arc::new(Mutex::new(activity)),
         }
-        *operation_count += 1;
-        OperationGuard(self.activity.clone())
+    }
+
+    pub fn begin_operation(&self) -> OperationGuard {
+        let (mut activity, now) = (self.activity.lock(), Instant::now());
+        if activity.operation_count == 0 {
+            activity.advanced_at = now;
+        }
+        activity.operation_count += 1;
+        OperationGuard(self.activity.clone(), now)
+    }
+
+    /// Returns the time for which operations have been waiting and none has completed.
+    pub fn get_stall_time(&self) -> Duration {
+        let activity = self.activity.lock();
+        activity.advanced_at.elapsed() * u32::from(activity.operation_count > 0)
+    }
+
+    /// Returns the longest duration of an operation since the previous call.
+    pub fn take_write_time(&self) -> Duration {
+        let longest = std::mem::take(&mut self.activity.lock().longest_operation);
+        longest.max(self.get_stall_time())
     }
 
     /// Runs `write` on a blocking thread once it has a permit. It counts until it returns, even if the caller has left.
@@ -109,6 +140,8 @@ impl DiskQueue {
 impl Drop for OperationGuard {
     fn drop(&mut self) {
         let mut activity = self.0.lock();
-        *activity = (activity.0 - 1, Instant::now());
+        activity.operation_count -= 1;
+        activity.advanced_at = Instant::now();
+        activity.longest_operation = activity.longest_operation.max(self.1.elapsed());
     }
 }

@@ -17,15 +17,15 @@ use parking_lot::Mutex;
 use proofgate_core::{Body, Digest, Header, SubmissionId};
 use proofgate_proof::{Parameters, RoundContext};
 use proofgate_transport::Status;
-use tokio::{sync::Semaphore, time::Instant};
+use tokio::time::Instant;
 
 use super::{
     RoundBodies,
     budget::Budget,
     layout::Layout,
     resources::{
-        DISK_ERROR_WINDOW, DISK_HANG_TIMEOUT, DISK_STALL_TIMEOUT, DiskQueue, MAX_CONCURRENT_WRITES,
-        RATE_TIME_CONSTANT, Resources, StoreObserver,
+        DISK_ERROR_WINDOW, DISK_HANG_TIMEOUT, DISK_STALL_TIMEOUT, DiskQueue, RATE_TIME_CONSTANT,
+        Resources, StoreObserver,
     },
     segment::{Commit, Segment},
 };
@@ -72,10 +72,7 @@ impl BodyStore {
     ) -> io::Result<Arc<Self>> {
         let resources = Arc::new(Resources {
             budget: Budget::new(memory_bytes),
-            disk: DiskQueue {
-                writers: Arc::new(Semaphore::new(MAX_CONCURRENT_WRITES)),
-                activity: Arc::new(Mutex::new((0, Instant::now()))),
-            },
+            disk: DiskQueue::new(),
             observer,
             failed_at: Mutex::default(),
             recent_bytes: Mutex::new((0.0, Instant::now())),
@@ -339,8 +336,12 @@ impl BodyStore {
     }
 
     fn is_stalled_for(&self, duration: std::time::Duration) -> bool {
-        let (operation_count, advanced_at) = *self.resources.disk.activity.lock();
-        operation_count > 0 && advanced_at.elapsed() > duration
+        self.resources.disk.get_stall_time() > duration
+    }
+
+    /// Returns the longest duration of a write or a commit since the previous call.
+    pub fn take_write_time(&self) -> std::time::Duration {
+        self.resources.disk.take_write_time()
     }
 
     /// Returns the bytes of bodies that are currently written per second.

@@ -1,11 +1,12 @@
 //! What banks and operators read: rounds, outcomes and certificates.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use proofgate_core::{
     Announcement, BankId, Body, Certificate, Digest, Endorsed, Outcome, Refusal, Role,
-    derive_parameters, encoding, timeouts::compute_body_window,
+    derive_parameters, encoding,
+    timeouts::{compute_body_window, compute_silence_wait},
 };
 use proofgate_proto::{
     bank::{
@@ -82,8 +83,11 @@ async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<R
             remaining_ms: api.applied.get_min_remaining_ms(round, &timeouts),
             extension_ms: round.clock.get_extension_ms(),
             min_upload_rate: round.settings.min_upload_rate,
-            silence_timeout_ms: (round.settings.silence_timeout)
-                .map_or(round.clock.get_body_window_ms(), |it| it.as_millis() as u64),
+            silence_timeout_ms: compute_silence_wait(
+                &round.settings,
+                Duration::from_millis(round.clock.get_body_window_ms()),
+            )
+            .as_millis() as u64,
             is_on_roster: enrollment
                 .is_some_and(|enrollment| enrollment.first_round <= round.get_number()),
         });

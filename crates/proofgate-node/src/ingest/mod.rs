@@ -17,6 +17,7 @@ mod reports;
 mod transfers;
 mod unreachable;
 mod upload;
+mod upload_queue;
 
 use std::{
     convert::Infallible,
@@ -39,6 +40,7 @@ use self::{
     bank_polls::BankPolls, batches::Batches, disk_space::DiskSpace, header_entry::WaitingHeaders,
     heartbeat_limit::limit_entries, proof_queue::ProofQueue, replication::PartnerLinks,
     reports::SignedReports, transfers::Transfers, unreachable::UnreachableNodes,
+    upload_queue::UploadQueue,
 };
 use crate::{
     claim_client::ClaimClient,
@@ -113,6 +115,7 @@ pub(crate) struct Ingest {
     batches: Batches,
     headers: WaitingHeaders,
     transfers: Transfers,
+    upload_queue: UploadQueue,
     pub bank_polls: BankPolls,
     unreachable_nodes: UnreachableNodes,
     partners: PartnerLinks,
@@ -144,6 +147,7 @@ impl Ingest {
             batches: Batches::default(),
             headers: WaitingHeaders::default(),
             transfers: Transfers::default(),
+            upload_queue: UploadQueue::default(),
             bank_polls: BankPolls::default(),
             unreachable_nodes: UnreachableNodes::default(),
             partners: PartnerLinks::new(node),
@@ -153,6 +157,7 @@ impl Ingest {
             longest_read: Arc::default(),
         });
         tasks.spawn(ingest.clone().delete_ended_rounds());
+        tasks.spawn(ingest.clone().control_admission());
         tasks.spawn(ingest.clone().test_links());
         tasks.spawn(ingest.clone().watch_disk_space());
         Ok(ingest)
@@ -175,6 +180,7 @@ impl Ingest {
     /// Returns the load, and the progress of uploads since the previous call.
     pub fn get_load(&self) -> IngestLoad {
         let (uploads, has_backlog) = self.transfers.sample_uploads();
+        let copy_delays = (self.partners.state.lock()).list_delays(Instant::now().into());
         IngestLoad {
             address: self.address.clone(),
             raft_id: self.replica.get().map(|replica| replica.get_raft_id()),
@@ -185,13 +191,12 @@ impl Ingest {
                 let polls = self.bank_polls.list_polls(&replica.applied.read());
                 limit_entries(polls, |poll| poll.submission.bank)
             }),
-            is_backlogged: has_backlog || self.store.is_memory_exhausted(),
-            copy_delays: self
-                .partners
-                .state
-                .lock()
-                .list_delays(Instant::now().into()),
+            is_backlogged: has_backlog
+                || self.upload_queue.has_backlog()
+                || self.store.is_memory_exhausted(),
+            copy_delays,
             write_rate: self.store.get_write_rate(),
+            capacity: self.upload_queue.get_capacity(),
             is_disk_slow: self.store.is_disk_stalled()
                 || self.disk_stall.is_within(PARTNER_DELAY_WINDOW)
                 || (self.replica.get()).is_some_and(|replica| replica.is_disk_slow()),

@@ -82,6 +82,7 @@ impl OpenUpload {
         });
         if upload.length > EAGER_BYTES as u64 {
             ingest.leader_connection.end_quiet_interval();
+            ingest.upload_queue.start_measuring();
         }
         Ok(Arc::new(Self {
             ingest: ingest.clone(),
@@ -160,6 +161,7 @@ impl OpenUpload {
         if self.origin == Origin::Bank && !self.is_taken_here(&bodies) {
             return Err(to_retry("this node takes no new bodies"));
         }
+        let resumes = bodies.count_entries(self.id.bank) > 0;
         if !is_logged && !bodies.try_add_entry(self.id, MAX_ATTEMPTS as usize) {
             header_logged.clone().await?;
         }
@@ -170,6 +172,10 @@ impl OpenUpload {
             return Err(Status::deadline_exceeded(
                 proofgate_dataplane::body::SLOW_SENDER_MESSAGE,
             ));
+        }
+        if self.origin == Origin::Bank && !is_small && !bodies.contains(self.id) {
+            let (queue, length) = (&ingest.upload_queue, bodies.get_body_length());
+            queue.wait_for_grant(self.key, resumes, length).await;
         }
         *self.waiting_since.lock() = Some(Instant::now());
         let receiver = Receiver::open(
@@ -370,5 +376,6 @@ impl OpenUpload {
 impl Drop for OpenUpload {
     fn drop(&mut self) {
         self.ingest.transfers.remove_transfer(self.key);
+        self.ingest.upload_queue.remove_upload(self.key);
     }
 }

@@ -223,6 +223,7 @@ mod tests {
             upload_count: 0,
             copy_delays: Vec::new(),
             write_rate: 0,
+            capacity: None,
             silent_ms: 0,
             is_drained: false,
             is_slow: false,

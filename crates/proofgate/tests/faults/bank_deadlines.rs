@@ -90,14 +90,11 @@ async fn header_passes_an_unreachable_coordinator_without_a_handshake() {
     run_with_timeout("the header", send).await.unwrap();
 }
 
-/// The other fault tests set `silence_timeout` to 1 s, with which this bank would get `body_missing`.
+/// With a `silence_timeout` of 1 s, this bank would get `body_missing`.
 #[tokio::test]
-async fn silent_bank_is_awaited_for_the_body_window_by_default() {
+async fn silent_bank_is_awaited_by_default() {
     let mut setup = Setup::new(3, 3);
-    (
-        setup.settings.silence_timeout,
-        setup.settings.min_upload_rate,
-    ) = (None, 10_000);
+    setup.settings.min_upload_rate = 10_000;
     setup.dimension = 100_000;
     let cluster = Cluster::start(setup).await;
     let round = cluster.open_round().await;

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use proofgate_client::{
     Answer, Bank, ClientConfig, Error, PreparedSubmission, Round, SendOptions, Session,
 };
-use proofgate_core::{BankId, Refusal, Role, state::Phase};
+use proofgate_core::{BankId, Refusal, Role, state::Phase, timeouts::MIN_SILENCE_TIMEOUT};
 use proofgate_transport::Endpoint;
 use tokio::join;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -100,9 +100,11 @@ impl LinkedBank {
     }
 }
 
+/// The promises must hold with the shortest wait.
 fn create_setup(dimension: usize, duration_s: u64) -> Setup {
     let mut setup = Setup::new(3, 3);
     (setup.dimension, setup.settings.duration) = (dimension, Duration::from_secs(duration_s));
+    setup.settings.silence_timeout = Some(MIN_SILENCE_TIMEOUT);
     setup
 }
 

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use proofgate_client::Bank;
 use proofgate_core::BankId;
-use proofgate_core::timeouts::RESUMPTION_ALLOWANCE;
+use proofgate_core::timeouts::BASE_BODY_WINDOW;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crate::support::{
@@ -97,7 +97,7 @@ async fn known_issue_outage_leaves_no_more_bytes_in_a_proxy_than_a_resumption_al
     let mut setup = Setup::new(3, 0);
     setup.dimension = DIMENSION;
     let allowed_bytes =
-        setup.settings.min_upload_rate as usize * RESUMPTION_ALLOWANCE.as_secs() as usize;
+        setup.settings.min_upload_rate as usize * BASE_BODY_WINDOW.as_secs() as usize;
     let cluster = Cluster::start(setup).await;
     cluster.open_round().await;
     let link = BankLink::start().await;

@@ -116,7 +116,9 @@ async fn coordinators_350_ms_apart_need_no_extension_and_replace_their_leader() 
 #[tokio::test]
 async fn bank_that_went_silent_before_the_deadline_is_not_awaited() {
     const BASE_BODY_WINDOW: Duration = Duration::from_secs(4);
-    let cluster = Cluster::start(create_setup(8)).await;
+    let mut setup = create_setup(8);
+    setup.settings.silence_timeout = Some(Duration::from_secs(1));
+    let cluster = Cluster::start(setup).await;
     let round = cluster.open_round().await;
     let honest = round.prove_honest();
     round.expect_receipts(&honest[1..]).await;

@@ -369,7 +369,9 @@ async fn fail_node_during_upload(fail_nodes: fn(&Cluster, &[Principal])) {
 #[tokio::test]
 async fn bank_with_a_slow_response_passes_three_paused_coordinators_within_the_body_window() {
     const SLOW_RESPONSE: Duration = Duration::from_millis(1_600);
-    let cluster = Cluster::start(Setup::new(7, 0)).await;
+    let mut setup = Setup::new(7, 0);
+    setup.settings.silence_timeout = Some(Duration::from_secs(1));
+    let cluster = Cluster::start(setup).await;
     let round = cluster.open_round().await;
     let honest = round.prove_honest();
     round.expect_receipts(&honest[1..]).await;

@@ -13,7 +13,7 @@ use proofgate_client::{Bank, SendOptions};
 use proofgate_core::{
     BankId, BankSigned, BlobRef, Outcome, Principal, Refusal, Role, Submission,
     state::MAX_ATTEMPTS,
-    timeouts::{RESUMPTION_ALLOWANCE, compute_body_window},
+    timeouts::{BASE_BODY_WINDOW, compute_body_window},
 };
 use proofgate_model::{Dtype, Model, OptimizerState, TensorView};
 use proofgate_proto::{
@@ -501,7 +501,7 @@ async fn honest_banks_get_a_model_from_nodes_with_capped_memory_that_hostile_ban
 async fn one_bank_that_sends_every_hostile_call_delays_a_round_by_its_body_window() {
     let (delay, body_window) = run_round_with_capped_memory(1, &["hide_machine_load"]).await;
     let max_tick = Duration::from_secs(1);
-    let expected = body_window..body_window + RESUMPTION_ALLOWANCE + max_tick;
+    let expected = body_window..body_window + BASE_BODY_WINDOW + max_tick;
     assert!(
         expected.contains(&delay),
         "{delay:?} is not in {expected:?}"

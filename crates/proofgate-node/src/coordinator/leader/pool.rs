@@ -56,6 +56,7 @@ impl Pool {
                 upload_count: ingest.upload_count,
                 copy_delays: ingest.copy_delays.clone(),
                 write_rate: ingest.write_rate,
+                capacity: ingest.capacity,
                 ..IngestLoad::default()
             };
             let heartbeat = Heartbeat {

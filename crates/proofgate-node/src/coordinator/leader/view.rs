@@ -110,6 +110,7 @@ impl Leader {
                         upload_count: load.upload_count,
                         copy_delays: load.copy_delays.clone(),
                         write_rate: load.write_rate,
+                        capacity: load.capacity,
                         silent_ms,
                         is_drained,
                         raft_id,

@@ -1,6 +1,12 @@
 //! The link of one bank: an HTTP CONNECT proxy that drops packets and closes nothing.
 
-use std::{collections::BTreeSet, net::SocketAddr, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use proofgate_client::{Bank, ClientConfig};
@@ -43,6 +49,8 @@ pub struct LinkState {
     /// The bytes that were sent on that path.
     pub congested_bytes: usize,
     pub sent_bytes: usize,
+    /// The bytes that were sent to each address.
+    pub bytes_by_address: BTreeMap<String, usize>,
     /// Those that were sent while their connection had received nothing for [`MAX_ANSWER_INTERVAL`].
     pub unanswered_bytes: usize,
     /// Each connection pauses for this time whenever it has sent this many further bytes, as after a lost packet.
@@ -146,6 +154,7 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
         let is_congested = state.congested_address.as_deref() == Some(address);
         state.congested_bytes += byte_count * usize::from(is_congested);
         state.sent_bytes += byte_count * usize::from(passes);
+        *state.bytes_by_address.entry(address.into()).or_default() += byte_count;
         let is_unanswered = answered_at.lock().elapsed() > MAX_ANSWER_INTERVAL;
         state.unanswered_bytes += byte_count * usize::from(passes && is_unanswered);
         passes

@@ -55,7 +55,6 @@ impl Setup {
                 duration,
                 recovery_window,
                 min_participants: Some(2),
-                silence_timeout: Some(Duration::from_secs(1)),
                 training,
                 ..RoundSettings::default()
             },

@@ -1,0 +1,121 @@
+//! Drives the node's [`Admission`]: it keeps uploads waiting for their grant, and measures the node's queues.
+
+use std::{collections::HashMap, convert::Infallible, sync::Arc};
+
+use futures::{FutureExt, future::select_ok};
+use parking_lot::Mutex;
+use proofgate_core::{
+    flow::{ADMISSION_INTERVAL, Admission, NodeLoad},
+    timeouts::{STALL_ALARM_TIMEOUT, STALL_TIMEOUT},
+};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{Instant, sleep_until},
+};
+
+use super::Ingest;
+use crate::rpc::GetCommitteeChanges;
+
+#[derive(Default)]
+pub(super) struct UploadQueue {
+    state: Mutex<State>,
+    /// Signals a new transfer.
+    opened: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    admission: Admission,
+    responders: HashMap<u64, oneshot::Sender<()>>,
+}
+
+impl UploadQueue {
+    /// Waits until the upload with `key` may send its body. The grant lasts until [`Self::remove_upload`].
+    pub async fn wait_for_grant(&self, key: u64, resumes: bool, body_length: usize) {
+        let (responder, grant) = oneshot::channel();
+        self.update_state(|state| {
+            state.responders.insert(key, responder);
+            state.admission.add_upload(key, resumes, body_length);
+        });
+        _ = grant.await;
+    }
+
+    pub fn remove_upload(&self, key: u64) {
+        self.update_state(|state| {
+            state.responders.remove(&key);
+            state.admission.remove_upload(key);
+        });
+    }
+
+    /// Starts the measurements, which last while any transfer is open. Copies alone can saturate a node.
+    pub fn start_measuring(&self) {
+        self.opened.notify_one();
+    }
+
+    /// Returns whether uploads wait for a saturated resource.
+    pub fn has_backlog(&self) -> bool {
+        self.state.lock().admission.get_backlog().is_some()
+    }
+
+    pub fn get_capacity(&self) -> Option<u32> {
+        (self.state.lock().admission).get_capacity(Instant::now().into())
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State)) {
+        let state = &mut *self.state.lock();
+        update(state);
+        for key in state.admission.grant_uploads(Instant::now().into()) {
+            if let Some(responder) = state.responders.remove(&key) {
+                _ = responder.send(());
+            }
+        }
+    }
+}
+
+impl Ingest {
+    pub(super) async fn control_admission(self: Arc<Self>) -> Infallible {
+        let queue = &self.upload_queue;
+        loop {
+            queue.opened.notified().await;
+            let mut reported_at = Instant::now();
+            while self.transfers.count_open() > 0 {
+                let start = Instant::now();
+                let load = self.measure_load().await;
+                queue.update_state(|it| it.admission.adjust_limit(load, Instant::now().into()));
+                let backlog = queue.state.lock().admission.get_backlog();
+                tracing::debug!(?load, ?backlog, "measured the load");
+                match backlog {
+                    Some(_) if reported_at.elapsed() < STALL_ALARM_TIMEOUT => {}
+                    Some((bottleneck, waiting_count)) => {
+                        let message = format!(
+                            "{waiting_count} uploads wait for this node's {bottleneck}, which is saturated at {} MB/s of bodies",
+                            load.write_rate / 1_000_000
+                        );
+                        self.node.monitor.raise_alarm("ingest_saturated", message);
+                        reported_at = start;
+                    }
+                    None => reported_at = start,
+                }
+                sleep_until(start + ADMISSION_INTERVAL).await;
+            }
+        }
+    }
+
+    /// The first answer from another site has waited in no queue but this node's and its site's.
+    async fn measure_load(&self) -> NodeLoad {
+        let (view, start) = (&self.leader_connection.get_state().view, Instant::now());
+        let remote = (view.coordinators.iter())
+            .filter(|it| (view.registry).count_sites([self.node.principal, it.principal]) == 2);
+        let request = GetCommitteeChanges(u32::MAX);
+        let call = |it| (self.node.client.call(it, request.clone(), STALL_TIMEOUT)).boxed();
+        let calls = Vec::from_iter(remote.map(call));
+        if !calls.is_empty() {
+            _ = select_ok(calls).await;
+        }
+        NodeLoad {
+            round_trip: start.elapsed(),
+            write_time: self.store.take_write_time(),
+            write_rate: self.store.get_write_rate(),
+        }
+    }
+}
