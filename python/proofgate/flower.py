@@ -25,6 +25,8 @@ from flwr.common import (
     Code,
     EvaluateIns,
     FitIns,
+    GetParametersIns,
+    MessageTypeLegacy,
     Status,
     ndarrays_to_parameters,
     parameters_to_ndarrays,
@@ -109,6 +111,9 @@ def run_client(
         arrays |= kept_arrays
         arrays = {name: arrays[name] for name in order or model}
         exchange = _Exchange(app, context, number, arrays, order)
+        if new_names := own_names - kept_arrays.keys():
+            own_arrays = exchange.fetch_own_arrays()
+            arrays |= {name: own_arrays[name] for name in new_names & own_arrays.keys()}
         evaluation: _Metrics | None = {}
         if training_round.metric_ranges:
             try:
@@ -284,6 +289,22 @@ class _Exchange:
         if "evaluate.default" not in self.app._registered_funcs:
             return {}
         return _read_metrics(self._send(MessageType.EVALUATE, self._encode_message(config)))
+
+    def fetch_own_arrays(self) -> _Arrays:
+        """Return the arrays that the client has before its first round, if it can tell them."""
+        if not self._has_client_function():
+            return {}
+        content = recorddict_compat.getparametersins_to_recorddict(GetParametersIns({}))
+        try:
+            reply = self._send(MessageTypeLegacy.GET_PARAMETERS, content)
+        except _NoResultError as error:
+            raise ProofgateError(
+                f"the Flower client {error} in get_parameters, so its local arrays are unknown"
+            ) from error
+        result = recorddict_compat.recorddict_to_getparametersres(reply, keep_input=False)
+        if not (values := parameters_to_ndarrays(result.parameters)):
+            return {}
+        return dict(zip(self._require_order(len(values)), values, strict=True))
 
     def _has_client_function(self) -> bool:
         # Flower has no public way to tell which functions an app has.

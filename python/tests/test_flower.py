@@ -356,6 +356,24 @@ def test_a_local_array_stays_with_the_client(tmp_path):
     np.testing.assert_equal(bank.submissions, [dict(model)] * 3)
 
 
+def test_a_local_array_starts_with_the_values_that_the_client_has(tmp_path):
+    class Client(NumPyClient):
+        arrays = [np.ones(1), np.full(3, 5.0)]
+
+        def get_parameters(self, config):
+            return self.arrays
+
+        def fit(self, parameters, config):
+            self.arrays = [parameters[0], parameters[1] + 1]
+            return self.arrays, 1, {}
+
+    weights, client = [np.zeros(1)] * 2, Client()
+    model = proofgate.write_initial_model(tmp_path / "model", weights, roles={"1": "local"})
+    for _ in range(2):
+        run_client(ScriptedBank(model, []), client)
+    np.testing.assert_equal(client.arrays, [[0], [7, 7, 7]])
+
+
 def test_a_small_16_bit_client_declares_its_dtype(create_cluster):
     class Client(NumPyClient):
         def fit(self, parameters, config):

@@ -7,6 +7,7 @@ import keras
 import numpy as np
 import proofgate
 import pytest
+import torch
 from proofgate._kept import Origin
 from torch import nn
 
@@ -62,6 +63,14 @@ def test_a_module_of_an_earlier_round_is_refused_in_another_dtype(create_model):
     create_model(create_network()).load_into(network := create_network())
     (current := create_model(create_network())).load_into(create_network())
     assert_refused(current, network.double())
+
+
+def test_a_module_that_was_never_loaded_is_refused(create_model):
+    model, network = create_model(create_network()), create_network()
+    for weights in (network, network.state_dict(), create_keras_network()):
+        assert_refused(model, weights)
+    network.load_state_dict({name: torch.from_numpy(array) for name, array in model.items()})
+    assert len(model._encode_trained(network)) == 2
 
 
 def test_copies_are_refused_if_only_another_model_was_read(create_model):
