@@ -18,7 +18,7 @@ use proofgate_core::{
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional},
     net::TcpStream,
-    sync::watch,
+    sync::{Semaphore, watch},
     time::{sleep, timeout},
 };
 use tokio_rustls::{TlsConnector, rustls::ClientConfig, server::TlsStream};
@@ -36,6 +36,9 @@ use crate::{
     wire::RELAY_PROTOCOL,
 };
 
+/// The most tunnels of one node through one relay. A path can visit a relay repeatedly, which multiplies its traffic.
+const MAX_TUNNELS_PER_NODE: usize = 64;
+
 type Observer = dyn Fn(&Endpoint, &[Endpoint]) + Send + Sync;
 
 /// The paths from one node to the coordinators. Clones share them.
@@ -50,6 +53,7 @@ struct RelayTable {
     paths: watch::Sender<HashMap<Endpoint, Vec<Endpoint>>>,
     searches: Mutex<HashSet<Endpoint>>,
     observer: Box<Observer>,
+    tunnel_permits: Mutex<HashMap<Principal, Arc<Semaphore>>>,
 }
 
 impl Relays {
@@ -67,6 +71,7 @@ impl Relays {
             paths: watch::Sender::default(),
             searches: Mutex::default(),
             observer: Box::new(observer),
+            tunnel_permits: Mutex::default(),
         }))
     }
 
@@ -180,11 +185,18 @@ impl Relays {
         get_profile(self.0.identity.get_principal().role).handshake_timeout
     }
 
-    /// Connects `stream` to the coordinator that it names, until either end closes.
+    /// Connects the `stream` of `caller` to the coordinator that it names, until either end closes.
     pub(crate) async fn serve_tunnel(
         &self,
+        caller: Principal,
         mut stream: TlsStream<MonitoredStream>,
     ) -> Result<(), BoxError> {
+        let create_permits = || Arc::new(Semaphore::new(MAX_TUNNELS_PER_NODE));
+        let permits = (self.0.tunnel_permits.lock().entry(caller))
+            .or_insert_with(create_permits)
+            .clone();
+        let _permit = (permits.try_acquire())
+            .map_err(|_| format!("the node has {MAX_TUNNELS_PER_NODE} tunnels"))?;
         let connect = async {
             let named = Principal::from(CoordinatorId(stream.read_u32().await?));
             let callee = (self.0.coordinators.read().iter())

@@ -10,7 +10,7 @@ use futures::{
     FutureExt,
     future::{BoxFuture, OptionFuture},
 };
-use proofgate_core::Role;
+use proofgate_core::{Role, timeouts::STALL_TIMEOUT};
 use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
@@ -269,10 +269,21 @@ impl Server {
         let Some(relays) = self.router.relays.as_ref().filter(|_| is_node) else {
             return "only coordinators relay, and only for nodes".into();
         };
-        if let Err(status) = (self.authorizer)(&peer, RELAY_PROTOCOL) {
-            return status.into();
+        let wait_for_denial = async {
+            loop {
+                if let Err(status) = (self.authorizer)(&peer, RELAY_PROTOCOL) {
+                    return status;
+                }
+                sleep(STALL_TIMEOUT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            status = wait_for_denial => status.into(),
+            result = relays.serve_tunnel(peer.principal, stream) => {
+                result.err().unwrap_or_else(|| "closed by the peer".into())
+            }
         }
-        (relays.serve_tunnel(stream).await.err()).unwrap_or_else(|| "closed by the peer".into())
     }
 
     /// Serves requests, and returns the reason to close the connection.

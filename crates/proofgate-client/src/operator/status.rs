@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use proofgate_core::{BankId, Committee, CoordinatorId, timeouts::CATCH_UP_TIMEOUT};
+use proofgate_core::{BankId, Committee, CoordinatorId, timeouts::HEARTBEAT_TIMEOUT};
 use proofgate_proto::{
     operator::{
         GetRoundDetail, GetStatus, ListBankOutcomes, ListRevokedCoordinators, SUSPENSION_CAUSE,
@@ -130,7 +130,7 @@ impl Operator {
             let majority = Committee::compute_majority(coordinators.len());
             let mut calls =
                 FuturesUnordered::from_iter(coordinators.iter().map(async |(_, endpoint)| {
-                    let call = client.call(endpoint, ListRevokedCoordinators, CATCH_UP_TIMEOUT);
+                    let call = client.call(endpoint, ListRevokedCoordinators, HEARTBEAT_TIMEOUT);
                     Some((
                         CoordinatorId(endpoint.principal.id),
                         (endpoint, call.await.ok()?),
@@ -154,7 +154,7 @@ impl Operator {
             }
             Vec::new()
         };
-        timeout(CATCH_UP_TIMEOUT, Box::pin(collect))
+        timeout(HEARTBEAT_TIMEOUT, Box::pin(collect))
             .await
             .unwrap_or_default()
     }

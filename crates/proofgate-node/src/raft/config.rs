@@ -5,8 +5,6 @@ use std::time::Duration;
 use openraft::{Config, SnapshotPolicy};
 use proofgate_core::timeouts::AdaptiveTimeout;
 
-use super::network::SNAPSHOT_TIMEOUT;
-
 /// A snapshot is taken after a round once the log has this many new entries, and during a round at the maximum.
 pub(super) const SNAPSHOT_ENTRIES: std::ops::RangeInclusive<u64> = 1_000..=200_000;
 
@@ -25,7 +23,6 @@ pub(super) fn create_config(election_timeout: Duration) -> Config {
         enable_pre_vote: Some(true),
         // Otherwise a restarted leader raises its term without a pre-vote, which deposes its successor.
         enable_leader_restore: Some(false),
-        install_snapshot_timeout: SNAPSHOT_TIMEOUT.as_millis() as u64,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(*SNAPSHOT_ENTRIES.end()),
         replication_lag_threshold: *SNAPSHOT_ENTRIES.end(),
         max_in_snapshot_log_to_keep: 256,

@@ -11,10 +11,7 @@ use openraft::{
     errors::{ClientWriteError, LinearizableReadError, RaftError},
 };
 use parking_lot::Mutex;
-use proofgate_core::{
-    state::Command,
-    timeouts::{LEADER_TIMEOUT, SteadyDelay},
-};
+use proofgate_core::{state::Command, timeouts::SteadyDelay};
 use proofgate_transport::{Client, Endpoint, Rpc, Status};
 use tokio::time::timeout;
 
@@ -45,7 +42,7 @@ impl Forwarder {
         R: Rpc<Response = u64>,
         F: Future<Output = Result<u64, Status>>,
     {
-        let leader = timeout(LEADER_TIMEOUT, self.wait_for_other_leader(None))
+        let leader = timeout(self.timer.get_lease(), self.wait_for_other_leader(None))
             .await
             .ok()
             .flatten();

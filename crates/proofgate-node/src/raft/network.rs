@@ -38,7 +38,6 @@ use crate::{
 
 /// Bounds what a follower that catches up has on its link at once, and so the delay of each call.
 const MAX_BYTES_IN_FLIGHT: usize = 2 * MAX_APPEND_BYTES;
-pub(super) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(300);
 
 type AppendOutcome = Result<AppendResult<RaftTypes>, RPCError<RaftTypes>>;
 
@@ -261,7 +260,7 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         let upload =
             self.network
                 .snapshot_client
-                .upload(&self.endpoint, request, chunks, SNAPSHOT_TIMEOUT);
+                .upload(&self.endpoint, request, chunks, Duration::MAX);
         let response = tokio::select! {
             result = upload => self.open_response(result)?,
             closed = cancel => return Err(closed.into()),

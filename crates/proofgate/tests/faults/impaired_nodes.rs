@@ -6,7 +6,9 @@ use proofgate_core::{
     Principal, Role,
     timeouts::{CALL_TIMEOUT, COMMIT_TIMEOUT},
 };
-use proofgate_node::rpc::Propose;
+use proofgate_node::rpc::{GetReadIndex, Propose};
+use proofgate_sim::{ClusterSpecification, LocalCluster, workload::Topology};
+use proofgate_transport::{Client, Endpoint, Identity};
 
 use crate::support::{Cluster, Setup, wait_until};
 
@@ -86,6 +88,50 @@ async fn entries_commit_although_a_needed_follower_is_slower_than_the_commit_tim
     };
     wait_until("a confirmed commit", is_committed).await;
     assert_eq!(get_term().await, term);
+}
+
+/// A heartbeat's answer is older than the shortest lease when it arrives.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leader_serves_reads_and_writes_although_a_round_trip_exceeds_the_election_timeout() {
+    let topology = Topology {
+        verifiers: 0,
+        site_round_trip_ms: 1_000.0,
+        ..Topology::default()
+    };
+    let specification =
+        ClusterSpecification::new(topology.clone(), 1, 16, Default::default()).unwrap();
+    let cluster =
+        LocalCluster::create_temporary(env!("CARGO_BIN_EXE_proofgate"), &specification).unwrap();
+    cluster.enable_network(topology, |_| false).unwrap();
+    let coordinators = cluster.list_nodes(Role::Coordinator);
+    (coordinators.iter()).for_each(|&node| cluster.start_node(node).unwrap());
+    let leader = cluster.wait_for_leader().await.unwrap();
+    let term = cluster.get_status(leader).await.unwrap().term;
+    let directory = cluster.get_directory().get_node(leader);
+    let client = Client::new(
+        &Identity::load(&directory.get_identity_path()).unwrap(),
+        None,
+    );
+    let address = directory
+        .load_config()
+        .unwrap()
+        .listen_address
+        .unwrap()
+        .to_string();
+    let endpoint = Endpoint {
+        principal: leader,
+        address,
+    };
+    let written = client
+        .call(&endpoint, Propose(Vec::new()), CALL_TIMEOUT)
+        .await
+        .unwrap();
+    let read = client
+        .call(&endpoint, GetReadIndex, CALL_TIMEOUT)
+        .await
+        .unwrap();
+    assert!(read >= written, "{read} < {written}");
+    assert_eq!(cluster.get_status(leader).await.unwrap().term, term);
 }
 
 /// No operation of its disk is in progress, so only the time shows that it is stuck.
