@@ -37,11 +37,17 @@ Debug builds on four cores that also ran builds or tests, so only large differen
 | `site_lost_and_slow_disk.toml`, turnaround of each round | No round had ended after 100 s | About 92 s, 82 s; both exceed the checker's limit on stalls | 63 s, 54 s; no violation |
 | `thin_links.toml` with 1,000,000 parameters and 30 s | 82 s, two leaders | 51 s, one leader | |
 | `thin_links.toml` | An honest bank was refused; two leaders | | 152 s, every bank in; two leaders; stalls of 72 and 48 s against a limit of 46 s |
+| Ten banks, 600 ms between sites | Seven leaders; the operator's set-up failed | | One leader; no violation |
+| The same with 1,200 ms | The set-up timed out; no leader ever took requests | | One leader; 14 s; no violation |
 
 The first step left a tick capped at 1 s while each took 4 s to commit, so a round of 8 s and its extension took 83 s. The leader now counts steady commit time toward the round trip that sets the cap.
 It takes the shorter of two successive commits, so one outage does not raise it.
 
-Every change of leader in these runs was a resignation of a leader that the others measured as slow. None was an election after silence, also with 0.4. So the runs do not show what the longer lease gains, and only
-the timer's own tests do. A wrong guess: that 6 Mbit/s would reproduce the 9 to 12 elections of the earlier report.
+Every change of leader on thin links was a resignation of a leader that the others measured as slow. None was an election after silence, also with 0.4. Only the runs with long round trips
+show what the longer lease gains. A wrong guess: that 6 Mbit/s would reproduce the 9 to 12 elections of the earlier report.
 
 The gains of the single changes in the first table were not measured.
+
+**Cost.** From the kill of a leader to its successor's first read took 0.79 to 0.94 s with 0.4, and 0.86 to 1.01 s now, over six kills each in alternating runs. The cause of the difference was not examined.
+
+**Tests.** With the measurements switched off, `impaired_nodes::leader_serves_reads_and_writes_*` and `impaired_nodes::entries_commit_although_*` fail.
