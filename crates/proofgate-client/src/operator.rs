@@ -12,7 +12,7 @@ use proofgate_core::{
     RoundSettings, Signed, Statement,
     state::{Operation, OrderedState, Upgrade},
 };
-use proofgate_model::{Model, OptimizerState, RULES_VERSION, StepBits, TrainingSettings};
+use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
     bank::ListOrders,
     operator::{Administration, GetAdministration, GetChainHead, SignCharter},
@@ -81,19 +81,12 @@ impl Operator {
     /// version, or select the block code, which can withhold a small weight. Returns the settings before and after such an order.
     pub async fn complete_upgrade(&self) -> Result<Option<[RoundSettings; 2]>, Error> {
         self.restate_version_1().await?;
-        let is_outdated = |training: &TrainingSettings| {
-            matches!(
-                (training.version, training.step_bits),
-                (None, _) | (Some(2), None) | (Some(..=3), Some(StepBits::Compact(_)))
-            )
-        };
-        if !is_outdated(&self.get_administration().await?.settings.training) {
+        let mut training = self.get_administration().await?.settings.training;
+        if !training.replace_outdated_rules() {
             return Ok(None);
         }
         let change = self.change_settings(|mut settings| {
-            if is_outdated(&settings.training) {
-                settings.training.version = Some(RULES_VERSION);
-            }
+            settings.training.replace_outdated_rules();
             Ok(settings)
         });
         change.await.map(Some)

@@ -5,8 +5,8 @@
 //! `journal/bugs/two-diverged-banks-set-the-statistics.md` has the argument.
 
 use crate::histogram::{count_banks, estimate_norm, remove_idle};
-use crate::levels::{CODE_COUNT, Levels, Support, to_share};
-use crate::{Fall, MAX_COORDINATE_BOUND, Moments, NormBin, SumWeights};
+use crate::levels::{CODE_COUNT, Levels, Support};
+use crate::{Fall, Moments, NormBin, SumWeights};
 
 /// The flags that follow a channel's levels.
 const VOTE_COUNT: usize = 4;
@@ -36,7 +36,12 @@ fn has_diverged_minority(norms: &[NormBin]) -> bool {
 }
 
 /// Writes the [`VOTE_COUNT`] flags of one channel. None depends on the layer's momentum.
-pub(crate) fn encode_votes(codes: &mut [i16], [base, trained]: [Moments; 2], fall: Fall) {
+pub(crate) fn encode_votes(
+    levels: &Levels,
+    codes: &mut [i16],
+    [base, trained]: [Moments; 2],
+    fall: Fall,
+) {
     let flags: [bool; VOTE_COUNT] = [
         trained != base,
         trained.mean > base.mean,
@@ -45,7 +50,7 @@ pub(crate) fn encode_votes(codes: &mut [i16], [base, trained]: [Moments; 2], fal
         trained.variance != base.variance && fall < Fall::Steepest,
     ];
     for (code, flag) in codes.iter_mut().zip(flags) {
-        *code = i16::from(flag) * MAX_COORDINATE_BOUND.cast_signed();
+        *code = i16::from(flag) * levels.full_code;
     }
 }
 
@@ -71,7 +76,7 @@ impl Channel {
         weights: SumWeights,
     ) -> Self {
         let [changed, mean_rise, mean_fall, varied]: [f64; VOTE_COUNT] =
-            std::array::from_fn(|index| to_share(sums[CODE_COUNT + index], weights));
+            std::array::from_fn(|index| levels.to_share(sums[CODE_COUNT + index], weights));
         let majority = (changed / 2.0).max(MIN_MAJORITY);
         let apply_change = |support| levels.apply_change(base, sums, weights, support);
         let supported = apply_change(Support::for_majority(majority, false));

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::statistics::MIN_VARIANCE_RATIO;
 use crate::tensor::saturate_to_f32;
-use crate::{Dtype, MAX_COORDINATE_BOUND, Moments, SegmentPlan, SumWeights};
+use crate::{Dtype, Moments, SegmentPlan, SumWeights};
 
 /// With the first bound, one round takes a mean from 0 to 2e10, and a variance from 1 to 3e21.
 const SHIFT_LEVEL_COUNT: usize = 18;
@@ -158,13 +158,10 @@ impl Support {
     }
 }
 
-/// Returns the mean fill of the codes that add up to `sum`.
-pub(crate) fn to_share(sum: i32, weights: SumWeights) -> f64 {
-    f64::from(sum) / (f64::from(MAX_COORDINATE_BOUND) * f64::from(weights.total))
-}
-
 /// The widths of the levels of one round.
 pub(crate) struct Levels {
+    /// The code of a full level, and of a set flag.
+    pub full_code: i16,
     shift_widths: [f64; SHIFT_LEVEL_COUNT],
     growth_widths: [f64; GROWTH_LEVEL_COUNT],
 }
@@ -173,9 +170,15 @@ impl Levels {
     pub fn new(segment: &SegmentPlan) -> Self {
         let bound = segment.get_coordinate_bound();
         Self {
+            full_code: segment.coordinate_bound.cast_signed(),
             shift_widths: list_widths(bound),
             growth_widths: list_widths(bound.min(MAX_GROWTH_BOUND)),
         }
+    }
+
+    /// Returns the mean fill of the codes that add up to `sum`.
+    pub fn to_share(&self, sum: i32, weights: SumWeights) -> f64 {
+        f64::from(sum) / (f64::from(self.full_code) * f64::from(weights.total))
     }
 
     /// Writes the [`CODE_COUNT`] codes of one channel. Returns the larger of its absolute shift and
@@ -203,7 +206,7 @@ impl Levels {
             .chain(list_fills(shift.abs(), &self.shift_widths).skip(1))
             .chain(flags.map(f64::from));
         for (code, fill) in codes.iter_mut().zip(fills) {
-            *code = (fill * f64::from(MAX_COORDINATE_BOUND)).round() as i16;
+            *code = (fill * f64::from(self.full_code)).round() as i16;
         }
         let is_clipped = shift.abs() > self.shift_widths[0] || growth.abs() > self.growth_widths[0];
         (shift.abs().max(growth.abs()), is_clipped)
@@ -220,7 +223,7 @@ impl Levels {
     pub fn get_large_rise_share(&self, sums: &[i32], weights: SumWeights) -> f64 {
         let growth_sums = &sums[SHIFT_LEVEL_COUNT..][..GROWTH_LEVEL_COUNT];
         let sum = growth_sums.get(self.count_fall_levels() + 1);
-        sum.map_or(0.0, |&sum| to_share(sum, weights))
+        sum.map_or(0.0, |&sum| self.to_share(sum, weights))
     }
 
     /// Returns `base` after the change whose codes add up to `sums`. Zero codes leave it unchanged.
@@ -236,7 +239,8 @@ impl Levels {
             0 => fill.abs() >= min_support,
             _ => fill.abs() >= later_support,
         };
-        let fills: [f64; CODE_COUNT] = std::array::from_fn(|index| to_share(sums[index], weights));
+        let fills: [f64; CODE_COUNT] =
+            std::array::from_fn(|index| self.to_share(sums[index], weights));
         let (shift_fills, remainder) = fills.split_at(SHIFT_LEVEL_COUNT);
         let (growth_fills, remainder) = remainder.split_at(GROWTH_LEVEL_COUNT);
         let magnitudes = &remainder[..MAGNITUDE_COUNT];

@@ -19,6 +19,21 @@ const MIN_COORDINATE_STEPS: f64 = 256.0;
 /// The least coordinate bound of a larger roster, as a fraction of the L2 bound.
 const MIN_COORDINATE_FRACTION: f64 = 0.45;
 
+/// Sizes give a roster at most this weight per bank. `journal/weight-headroom.md` has the argument.
+const MAX_MEAN_WEIGHT: u64 = 15;
+
+/// The largest magnitude of a sum in the largest modulus.
+const MAX_SUM: u64 = (1 << 30) - 1;
+
+/// Beyond 69,000 banks, the resolution matters more than room for any sizes.
+const MIN_AUXILIARY_STEPS: u64 = 1_023;
+
+/// Returns the largest coordinate bound of the statistics and of the report that leaves room for any sizes.
+pub(crate) fn compute_max_auxiliary_steps(bank_count: u32) -> u16 {
+    let steps = MAX_SUM / (MAX_MEAN_WEIGHT * u64::from(bank_count.max(1)));
+    steps.clamp(MIN_AUXILIARY_STEPS, MAX_COORDINATE_BOUND.into()) as u16
+}
+
 /// The coordinate bound and the L2 bound, in integer steps.
 #[derive(Clone, Copy)]
 pub(crate) struct Resolution {

@@ -143,7 +143,7 @@ fn encode_levels(
     let (magnitudes, clip_flags): (Vec<_>, Vec<_>) = (channels.enumerate())
         .map(|(index, (codes, &change))| {
             let fall = update.get_evidence(index).fall;
-            encode_votes(&mut codes[CODE_COUNT..], change, fall);
+            encode_votes(&levels, &mut codes[CODE_COUNT..], change, fall);
             levels.encode_channel(codes, change, fall)
         })
         .unzip();

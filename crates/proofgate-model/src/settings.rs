@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::plan::{check_coordinate_steps, check_dimension, check_positive, check_range};
 use crate::profile::{AdaptiveBound, INITIAL_BOUND_FRACTION, WARM_UP_ROUND_COUNT, clamp_bound};
-use crate::resolution::Resolution;
+use crate::resolution::{Resolution, compute_max_auxiliary_steps};
 use crate::{
     GainRule, MAX_COORDINATE_BOUND, Metric, Optimizer, ReportPlan, RiseLimit, SettingsError,
     StepBits, TrainingPlan, UpdateProfile,
@@ -36,7 +36,7 @@ const DEFAULT_L2_MULTIPLE: f64 = 1.5;
 /// The default size budget of the compact step. Versions 1 and 3 of the rules default to the exact step.
 pub const DEFAULT_STEP_BITS: u8 = 4;
 
-/// Metrics keep a resolution of 1/8190 of their range when the weights have few bits.
+/// Metrics keep a resolution of 1/8190 of their range when the weights have few bits, up to 17,480 banks.
 const MIN_REPORT_BOUND: u16 = 4095;
 
 /// What the operator writes. Bounds apply to one bank's update, in the model's own units.
@@ -217,14 +217,19 @@ impl TrainingSettings {
         let (coordinate_bound, scale) = self.resolve_grid(grid_bound, inputs)?;
         let squared_norm_bound = compute_squared_norm_bound(l2_bound, scale)?;
         self.check_scale(dimension)?;
+        let max_steps = match self.get_version() {
+            ..=3 => MAX_COORDINATE_BOUND,
+            _ => compute_max_auxiliary_steps(inputs.bank_count),
+        };
+        let report_bound = coordinate_bound.max(MIN_REPORT_BOUND.min(max_steps));
         let plan = TrainingPlan {
             dimension,
             coordinate_bound,
             squared_norm_bound,
             scale,
             optimizer: self.resolve_optimizer(inputs)?,
-            statistics: self.resolve_statistics(profile)?,
-            report: self.resolve_report(coordinate_bound, profile)?,
+            statistics: self.resolve_statistics(max_steps, profile)?,
+            report: self.resolve_report(report_bound, profile)?,
             step_bits: self.resolve_step_bits(inputs.model_length),
             min_variance_ratio: self.resolve_min_variance_ratio(inputs),
             levels: self.resolve_levels(profile),
@@ -272,6 +277,19 @@ impl TrainingSettings {
     /// Returns the version of the rules that these settings select.
     pub fn get_version(&self) -> u32 {
         self.version.unwrap_or(1)
+    }
+
+    /// Selects the latest rules if these settings have no version, or select the block code, which can
+    /// withhold a small weight. Returns whether it has done so.
+    pub fn replace_outdated_rules(&mut self) -> bool {
+        let is_outdated = matches!(
+            (self.version, self.step_bits),
+            (None, _) | (Some(2), None) | (Some(..=3), Some(StepBits::Compact(_)))
+        );
+        if is_outdated {
+            self.version = Some(RULES_VERSION);
+        }
+        is_outdated
     }
 
     fn get_l2_multiple(&self) -> f64 {
@@ -364,7 +382,7 @@ impl TrainingSettings {
 
     fn resolve_report(
         &self,
-        weights_bound: u16,
+        coordinate_bound: u16,
         profile: &UpdateProfile,
     ) -> Result<Option<ReportPlan>, SettingsError> {
         if self.report == Some(false) {
@@ -384,7 +402,7 @@ impl TrainingSettings {
             maximum,
         });
         Ok(Some(ReportPlan {
-            coordinate_bound: weights_bound.max(MIN_REPORT_BOUND),
+            coordinate_bound,
             metrics: metrics.collect(),
         }))
     }

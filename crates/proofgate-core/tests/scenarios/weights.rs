@@ -338,6 +338,44 @@ fn bank_that_is_enrolled_again_has_no_size() {
     assert_eq!([0, 1, 2, 3, 4].map(get_weight), [1, 5, 5, 5, 1]);
 }
 
+#[test]
+fn default_settings_leave_room_for_any_sizes_of_30_000_banks() {
+    let mut rng = StdRng::seed_from_u64(0);
+    let settings = RoundSettings::default();
+    for bank_count in [3_000, 11_213, 16_700, 30_000] {
+        let draw_size = |_| {
+            (0..12)
+                .map(|_| 1.5 * rng.random::<f64>())
+                .sum::<f64>()
+                .exp() as u64
+        };
+        let log_normal = Vec::from_iter((0..bank_count).map(draw_size));
+        // With a third of the banks, the heavy ones just reach weight 17 and a class of their own.
+        let split_roster = |light_count: u32| {
+            Vec::from_iter((0..bank_count).map(|bank| if bank < light_count { 1 } else { 1_000 }))
+        };
+        for (sizes, min_participants) in [
+            (log_normal, bank_count / 2),
+            (split_roster(1), bank_count),
+            (split_roster(bank_count * 2 / 3), bank_count * 2 / 3),
+        ] {
+            let classes =
+                create_sizes(&sizes, 3).derive_classes(min_participants, &settings.training);
+            let total_weight = classes.compute_max_total_weight((0..bank_count).map(BankId));
+            assert!(
+                (3 * bank_count..=15 * bank_count).contains(&total_weight),
+                "{total_weight} for {bank_count} banks"
+            );
+        }
+        for dimension in [2_000_000, 20_000_000] {
+            let mut inputs = proofgate_model::PlanInputs::new(dimension);
+            (inputs.bank_count, inputs.profile.statistic_count) = (bank_count, 512);
+            let plan = settings.training.resolve_round(&inputs).unwrap();
+            derive_parameters(&plan, 15 * bank_count, 3).unwrap();
+        }
+    }
+}
+
 /// Three banks are so large that all others have weight 1. Without one of them, the cap falls to 100.
 #[test]
 fn revocation_that_would_overflow_the_modulus_is_refused_until_the_sizes_are_removed() {

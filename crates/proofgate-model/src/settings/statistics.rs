@@ -8,7 +8,7 @@ use crate::levels::{CODE_COUNT, MAX_GROWTH_BOUND, MAX_LEVEL_BOUND};
 use crate::plan::{check_dimension, check_range};
 use crate::profile::{AdaptiveBound, STATISTICS_MULTIPLE, WARM_UP_ROUND_COUNT, clamp_bound};
 use crate::statistics::{CODE_BOUND, MIN_VARIANCE_RATIO};
-use crate::{LevelPlan, MAX_COORDINATE_BOUND, SegmentPlan, SettingsError, UpdateProfile};
+use crate::{LevelPlan, SegmentPlan, SettingsError, UpdateProfile};
 
 /// The floor of the adaptive bound on each code of the statistics.
 const MIN_CODE_BOUND: f64 = 1.0 / 16.0;
@@ -38,6 +38,7 @@ impl TrainingSettings {
 
     pub(super) fn resolve_statistics(
         &self,
+        coordinate_bound: u16,
         profile: &UpdateProfile,
     ) -> Result<Option<SegmentPlan>, SettingsError> {
         if let Some(bound) = self.statistics_bound {
@@ -86,10 +87,10 @@ impl TrainingSettings {
                 (bound, bound * (sqrt_dimension / 2.0).max(1.0))
             }
         };
-        let scale = code_bound.min(CODE_BOUND) / f64::from(MAX_COORDINATE_BOUND);
+        let scale = code_bound.min(CODE_BOUND) / f64::from(coordinate_bound);
         Ok(Some(SegmentPlan {
             dimension,
-            coordinate_bound: MAX_COORDINATE_BOUND,
+            coordinate_bound,
             squared_norm_bound: compute_squared_norm_bound(bound, scale)?,
             scale,
         }))

@@ -122,6 +122,8 @@ pub struct Training {
     /// The number of the next round.
     pub round: u64,
     pub min_participants: u32,
+    /// The size of the roster.
+    pub bank_count: u32,
     /// Whether the rules are those of a round with weights. The sums are unweighted either way.
     pub has_weights: bool,
     /// The number of updates in a sum that can stand for one heavy bank.
@@ -139,6 +141,7 @@ impl Training {
             model,
             round: 1,
             min_participants: 1,
+            bank_count: 1,
             has_weights: false,
             max_weight: 1,
             step_gain: 1.0,
@@ -150,6 +153,7 @@ impl Training {
     pub fn resolve_plan(&self) -> TrainingPlan {
         let inputs = PlanInputs {
             round: self.round,
+            bank_count: self.bank_count,
             profile: self.profile,
             step_gain: self.step_gain,
             ..PlanInputs::new(self.model.get_dimension())

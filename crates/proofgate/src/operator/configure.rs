@@ -83,7 +83,7 @@ impl ConfigureOptions {
             let mut new = merge_settings(&old, &self.unset_keys, changes.clone())
                 .map_err(|error| Error::OperationRefused(format!("{error:#}")))?;
             // Otherwise the next `resume` would need approvals for it.
-            new.training.version.get_or_insert(RULES_VERSION);
+            new.training.replace_outdated_rules();
             Ok(new)
         };
         let [_, new] = operator.preview_settings(merge).await?;
@@ -103,16 +103,10 @@ impl ConfigureOptions {
     }
 }
 
-/// Returns the operation that selects the latest training rules, unless the settings have a version.
+/// Returns the operation that selects the latest training rules, if those in force are outdated.
 pub async fn plan_rules_version(operator: &Operator) -> anyhow::Result<Option<Operation>> {
-    if (operator
-        .get_administration()
-        .await?
-        .settings
-        .training
-        .version)
-        .is_some()
-    {
+    let mut training = operator.get_administration().await?.settings.training;
+    if !training.replace_outdated_rules() {
         return Ok(None);
     }
     let options = ConfigureOptions {
