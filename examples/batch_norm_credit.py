@@ -71,7 +71,6 @@ def compute_roc_aucs(
     is_standardized: bool,
     is_on_cluster: bool,
     options: argparse.Namespace,
-    step_bits: int | str | None = None,
 ) -> list[float]:
     """Return the held-out ROC-AUC of a new module that loads the file of each round."""
     tables, held_out = split_table(table, options.banks, options.seed, is_standardized)
@@ -85,7 +84,7 @@ def compute_roc_aucs(
         train_network(networks[index], tables[index], rng)
 
     states = (
-        train_on_cluster(networks, train, options.rounds, options.round_seconds, step_bits, ROLES)
+        train_on_cluster(networks, train, options.rounds, options.round_seconds, ROLES)
         if is_on_cluster
         else train_plain(networks, train, options.rounds)
     )

@@ -57,13 +57,10 @@ def train_on_cluster(
     train: Train,
     round_count: int,
     round_seconds: int,
-    step_bits: int | str | None = None,
     roles: Mapping[str, str] | None = None,
 ) -> Iterator[State]:
     """Do the same with default settings. Banks train before a round opens, to keep it short."""
     settings = {"duration": f"{round_seconds}s", "min_participants": len(networks)}
-    if step_bits is not None:
-        settings["training.step_bits"] = step_bits
     with tempfile.TemporaryDirectory() as name:
         path = Path(name, "model.safetensors")
         model = proofgate.write_initial_model(path, networks[0], roles=roles)

@@ -1,5 +1,7 @@
 # The compact step
 
+This is the block code of versions 1 to 3 of the rules. [The coded sum](step-code.md) has replaced it.
+
 ## Problem
 
 3,000 banks download 15 GB per round, and that is the largest part of the turnaround's floor. The exact sum has 20 bits per coordinate, of which

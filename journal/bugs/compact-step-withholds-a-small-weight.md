@@ -3,16 +3,13 @@
 - **Found by** a model tester.
 - **Symptom.** Four honest banks fitted a logistic regression with a raw amount and 17,000 merchants. Each submitted about 0.0003 for the amount, and the published coefficient stayed 0 for 18 rounds: a ROC-AUC of 0.67 instead of 0.87.
 - **Cause.** A model of over 64 KiB took the 4-bit step, in which 64 coordinates share one unit. The whole coefficient was far below it.
-- **Fix.** Under version 3 of the rules, the default step is exact.
+- **Fix.** Version 4 of the rules replaces the block code with [the coded sum](../step-code.md), in which a value's bin does not depend on its neighbors. `operator resume` selects version 4 if the settings would
+  use the block code. Version 3 had only made the exact step the default, at three times the download, and left the bug to everybody who set `step_bits`.
 - **Rejected,** on paper. The service cannot know how much a weight matters. Exact values for each weight whose remainder is large against it would cover most of a zero-initialized tensor, and one such value per block can go to the wrong weight. A higher size threshold leaves wider models wrong.
-- **Test.** `default_step_publishes_a_coefficient_far_below_its_neighbors`.
-- **Cost.** By default, a bank downloads 5 MB per round instead of 1 MB at 2,000,000 parameters, and the optimizer state when it starts. `step_bits = 4` restores that.
+- **Test.** `step_publishes_a_coefficient_far_below_its_neighbors`, which was a `known_issue` test that had to fail. `the_model_is_the_exact_sum_once_the_block_code_is_off` covers the switch on a cluster.
+- **Cost.** Banks hold the optimizer state. An operator who configures version 3 with `step_bits` while rounds are running still gets the block code, until the next `resume`.
 
-## Open
-
-With `step_bits` set, and by default under version 2, such a weight is still withheld. `known_issue_compact_step_publishes_a_coefficient_far_below_its_neighbors` shows it.
-
-### Attempts
+## Attempts within the block code
 
 A NumPy transcription of each rule ran on that task with 2,036 merchants, the default momentum and no clipping. Cells are the lowest ROC-AUC of rounds 6 to 18 over three seeds.
 
