@@ -7,6 +7,17 @@ Model testers who acted as a site's operators could not scrape a node by its nam
 The check of `Host` stops DNS rebinding, which lets a web page read an unauthenticated port through an operator's browser. Exempting `/metrics` was rejected, since it holds alarms and the banks' certified reports.
 `monitor_hosts` lists exact names. `/healthz` and `/readyz` reveal one bit, and load balancers call them by any name, so they are exempt.
 
+## A coordinator's address
+
+| Option | Verdict |
+|---|---|
+| Replace the coordinator | The only way in 0.4: a new id, new keys and a copy of all data |
+| Announce `advertised_address` in heartbeats, as ingest nodes do | Banks learn coordinators only from signed committees, and a lying leader could redirect them |
+| **A committee change that keeps the members** | Chosen. Signers, banks and audits already follow such changes |
+
+Raft's membership stores an address with each disk. Rewriting it would add a kind of membership change for the check of hostile logs to judge. Instead, a node's dials look a former address up in the latest committees that it has verified,
+which also covers an old `consortium.toml`. A differing `advertised_address` raises an alarm and does not stop the start, since the restart and the order may come in either order.
+
 ## Traffic between sites
 
 Counting in the RPC layer would miss framing, TLS and pings, which a cloud bills too. Each socket therefore adds to a counter of its peer once the handshake has named it, at one more atomic addition per read or write.

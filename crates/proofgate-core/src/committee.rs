@@ -167,6 +167,15 @@ impl CommitteeChain {
             .any(|committee| committee.find_member(id).is_some())
     }
 
+    /// Returns the present or former member `id`, at `address`. Its keys never change.
+    pub(crate) fn move_member(&self, id: CoordinatorId, address: &str) -> Option<Member> {
+        let member = self.list_committees().find_map(|it| it.find_member(id))?;
+        Some(Member {
+            address: address.to_owned(),
+            ..member.clone()
+        })
+    }
+
     /// Returns the latest committee.
     pub fn get_latest(&self) -> &Committee {
         self.changes

@@ -27,7 +27,7 @@ pub struct NodeConfig {
     /// The socket on which a coordinator or an ingest node accepts connections.
     pub listen_address: Option<SocketAddr>,
     /// The `host:port` at which others reach an ingest node; `listen_address` by default.
-    /// A coordinator's address is part of the committee.
+    /// A coordinator's address is part of the committee, and it raises an alarm while this differs.
     pub advertised_address: Option<String>,
     /// The socket of the read-only page, the metrics and the health checks; none by default.
     pub monitor_address: Option<SocketAddr>,

@@ -51,6 +51,9 @@ impl Node {
     pub fn load(config: NodeConfig, role: Role) -> anyhow::Result<Arc<Self>> {
         let consortium = load_consortium(&config.consortium)?;
         let identity = Identity::load(&config.identity_directory)?;
+        identity
+            .get_peers()
+            .follow_committees(&consortium.to_chain()?);
         let principal = identity.get_principal();
         ensure!(
             principal.role == role,

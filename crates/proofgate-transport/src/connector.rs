@@ -89,7 +89,9 @@ pub(crate) async fn open_connection(
             .await
             .map_err(|_| format!("no TLS handshake within {handshake_timeout:?}"))?
     };
-    let route = options.resolve_route(&hops[0].address).await?;
+    let route = options
+        .resolve_route(&identity.get_peers().find_address(hops[0]))
+        .await?;
     let (stream, round_trip) =
         (route.connect(handshake).await).map_err(|status| status.message().to_owned())?;
     let round_trip = round_trip.min(MAX_CLIENT_ROUND_TRIP);

@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use proofgate_core::{Principal, Role};
+use proofgate_core::{CommitteeChain, CoordinatorId, Principal, Role};
 
-use crate::keepalive::Traffic;
+use crate::{Endpoint, keepalive::Traffic};
 
 /// A node, or all clients of one role.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,10 +16,11 @@ pub enum PeerGroup {
     Clients(Role),
 }
 
-/// The traffic with each peer.
+/// The traffic with each peer, and the coordinators that have moved.
 #[derive(Default)]
 pub struct Peers {
     traffic: Mutex<BTreeMap<PeerGroup, Arc<Traffic>>>,
+    committees: Mutex<Option<CommitteeChain>>,
 }
 
 impl Peers {
@@ -31,6 +32,28 @@ impl Peers {
                 .iter()
                 .map(|(&group, it)| (group, it.get_byte_counts())),
         )
+    }
+
+    /// Records verified `committees`, unless later ones are known. Raft's membership and a node's
+    /// `consortium.toml` keep the address with which a coordinator joined, so each dial looks it up here.
+    pub fn follow_committees(&self, committees: &CommitteeChain) {
+        let mut known = self.committees.lock();
+        if known
+            .as_ref()
+            .is_none_or(|it| it.get_latest().version < committees.get_latest().version)
+        {
+            *known = Some(committees.clone());
+        }
+    }
+
+    /// Returns the address of `endpoint`, or the latest one of its coordinator if it is an earlier one.
+    pub(crate) fn find_address(&self, endpoint: &Endpoint) -> String {
+        let (known, principal) = (self.committees.lock(), endpoint.principal);
+        let committees = known.iter().filter(|_| principal.role == Role::Coordinator);
+        let addresses = (committees.flat_map(CommitteeChain::list_committees))
+            .filter_map(|it| Some(&it.find_member(CoordinatorId(principal.id))?.address));
+        let latest = addresses.skip_while(|&it| *it != endpoint.address).last();
+        latest.unwrap_or(&endpoint.address).clone()
     }
 
     pub(crate) fn get_traffic(&self, peer: Principal) -> Arc<Traffic> {

@@ -117,8 +117,12 @@ impl Relays {
     }
 
     fn is_other_coordinator(&self, endpoint: &Endpoint) -> bool {
+        let endpoint = Endpoint {
+            principal: endpoint.principal,
+            address: self.0.identity.get_peers().find_address(endpoint),
+        };
         endpoint.principal != self.0.identity.get_principal()
-            && self.0.coordinators.read().contains(endpoint)
+            && self.0.coordinators.read().contains(&endpoint)
     }
 
     fn start_search(&self, callee: &Endpoint) {

@@ -251,6 +251,15 @@ enum Action {
         #[arg(long = "with", value_name = "FILE")]
         description: PathBuf,
     },
+    /// Give a coordinator another address, between two rounds
+    MoveCoordinator {
+        /// The coordinator, such as coordinator-2
+        #[arg(value_parser = parse_coordinator)]
+        coordinator: CoordinatorId,
+        /// The host:port at which others reach it from then on
+        #[arg(long)]
+        address: String,
+    },
     /// Open no further round; the current one runs to its end
     Pause,
     /// Open rounds
@@ -556,6 +565,13 @@ impl Action {
                 old,
                 new: read_toml(&description)?,
             },
+            Self::MoveCoordinator {
+                coordinator,
+                address,
+            } => {
+                crate::identity::parse_port(&address)?;
+                Operation::MoveCoordinator(coordinator, address)
+            }
             Self::Pause => Operation::Pause,
             Self::Resume { round_limit } => Operation::Resume {
                 round_limit: round_limit.map(u64::from),

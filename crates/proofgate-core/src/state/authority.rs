@@ -131,6 +131,7 @@ impl<'a> Authority<'a> {
             | RevokeNonMember(_)
             | RestateRevokedKeys(_)
             | AddCoordinator(_)
+            | MoveCoordinator(..)
             | ReplaceCoordinator { .. }
             | Evict(_)
             | AddOperator(_)

@@ -114,6 +114,7 @@ impl ClusterState {
                 require(is_node, OperationError::NotANode(node))
             }
             Operation::ReplaceCoordinator { old, ref new } => self.check_succession(Some(old), new),
+            Operation::MoveCoordinator(id, ref address) => self.check_move(id, address),
             Operation::AddCoordinator(ref new) => self.check_succession(None, new),
             Operation::Register(ref nodes) => self.check_registrations(nodes),
             Operation::AddOperator(operator) => self.check_new_operator(operator),

@@ -92,6 +92,8 @@ pub enum Operation {
     SetApprovalThreshold(u32),
     /// Voids the signer's approval of the proposal with this id.
     WithdrawApproval(Digest),
+    /// Gives a coordinator another address, between two rounds.
+    MoveCoordinator(CoordinatorId, String),
 }
 
 impl Operation {
@@ -142,6 +144,9 @@ impl fmt::Display for Operation {
                 "replace coordinator {old} with coordinator {} at {:?}",
                 new.id, new.address
             ),
+            Self::MoveCoordinator(id, address) => {
+                write!(formatter, "move coordinator {id} to {address:?}")
+            }
             Self::AddCoordinator(new) => {
                 write!(formatter, "add coordinator {} at {:?}", new.id, new.address)
             }

@@ -71,6 +71,7 @@ impl OrderedValues<'_> {
             Operation::Abort { .. }
             | Operation::RecordRefusal { .. }
             | Operation::ReplaceModel(_)
+            | Operation::MoveCoordinator(..)
             | Operation::SetCheckpoints(_)
             | Operation::SetSizes(_)
             | Operation::AddOperator(_)

@@ -28,7 +28,7 @@ pub struct OrderedState {
     pub initial_model: Option<(ModelState, u64)>,
     /// The most rounds that may still open; `None` is unlimited.
     pub round_limit: Option<u64>,
-    /// The latest ordered change of the committee: the leaver and the newcomer.
+    /// The latest ordered change of the committee: the leaver and the newcomer, which are one in a move.
     pub succession: (Option<CoordinatorId>, Option<Member>),
 }
 
@@ -105,6 +105,10 @@ impl OrderedState {
                 self.succession = (Some(old), Some(new.clone()))
             }
             Operation::AddCoordinator(ref new) => self.succession = (None, Some(new.clone())),
+            Operation::MoveCoordinator(id, ref address) => {
+                let moved = committees.move_member(id, address);
+                self.succession = (moved.as_ref().map(|_| id), moved);
+            }
             Operation::Evict(_) => self.succession = (None, None),
             Operation::Enroll(ref banks) => self.issued_keys.extend(banks),
             Operation::RotateKey(bank, key) => _ = self.issued_keys.insert((bank, key)),

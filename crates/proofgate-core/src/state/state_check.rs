@@ -377,6 +377,11 @@ impl ClusterState {
             (None, new) => expected.extend(new),
         }
         let is_open = newcomer.as_ref().map_or(leaver_index.is_some(), |new| {
+            if Some(new.id) == *leaver {
+                return latest
+                    .find_member(new.id)
+                    .is_some_and(|member| member != new);
+            }
             let is_cancelled =
                 self.next_committee.is_none() && self.roster.is_revoked(new.id.into());
             !is_cancelled && !self.committees.has_member(new.id)

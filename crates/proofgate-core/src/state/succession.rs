@@ -61,23 +61,47 @@ impl ClusterState {
         old: Option<CoordinatorId>,
         new: &Member,
     ) -> Result<(), OperationError> {
-        if self.next_members.is_some() || self.next_committee.is_some() {
-            return Err(OperationError::CommitteeChanging);
-        }
+        self.check_no_change()?;
         if self.roster.is_revoked(new.id.into()) || self.committees.has_member(new.id) {
             return Err(OperationError::CoordinatorIdUsed(new.id));
         }
+        self.check_next_members(old, new)?;
+        self.check_registrations(&[(new.id.into(), self.registry.derive_registration(new, old))])
+    }
+
+    /// Checks that member `id` can get `address`. It has the log and its vote, so only step 3 applies.
+    pub(super) fn check_move(
+        &self,
+        id: CoordinatorId,
+        address: &str,
+    ) -> Result<(), OperationError> {
+        self.check_no_change()?;
+        let moved = (self.committees.move_member(id, address))
+            .filter(|_| !self.roster.is_revoked(id.into()));
+        self.check_next_members(Some(id), &moved.ok_or(OperationError::NotAMember(id))?)
+    }
+
+    fn check_no_change(&self) -> Result<(), OperationError> {
+        if self.next_members.is_some() || self.next_committee.is_some() {
+            return Err(OperationError::CommitteeChanging);
+        }
+        Ok(())
+    }
+
+    fn check_next_members(
+        &self,
+        old: Option<CoordinatorId>,
+        new: &Member,
+    ) -> Result<(), OperationError> {
         let latest = self.committees.get_latest();
         if let Some(old) = old.filter(|&old| latest.find_member(old).is_none()) {
             return Err(OperationError::NotAMember(old));
         }
-        let members = self.list_next_members(old, new);
-        (Committee {
-            members,
+        let next = Committee {
+            members: self.list_next_members(old, new),
             ..latest.clone()
-        })
-        .validate()?;
-        self.check_registrations(&[(new.id.into(), self.registry.derive_registration(new, old))])
+        };
+        Ok(next.validate()?)
     }
 
     fn list_next_members(&self, old: Option<CoordinatorId>, new: &Member) -> Vec<Member> {
@@ -93,6 +117,14 @@ impl ClusterState {
     pub(super) fn update_succession(&mut self, operation: &Operation) {
         let start = |old, new: &Member| (Some(self.list_next_members(old, new)), Some(new.id));
         (self.next_members, self.awaited_newcomer) = match *operation {
+            Operation::MoveCoordinator(id, ref address) => {
+                let moved = self.committees.move_member(id, address);
+                let members = moved.map(|moved| self.list_next_members(Some(id), &moved));
+                (
+                    members.filter(|it| *it != self.committees.get_latest().members),
+                    None,
+                )
+            }
             Operation::ReplaceCoordinator { old, ref new } => start(Some(old), new),
             Operation::AddCoordinator(ref new) => start(None, new),
             Operation::Revoke(revoked) if self.is_cancellable_newcomer(revoked) => (None, None),

@@ -90,7 +90,10 @@ fn draw_operation(state: &ClusterState, generator: &mut Generator) -> Operation 
             old: CoordinatorId(generator.draw_principal().id),
             new: create_member(id),
         },
-        15 => Operation::AddCoordinator(create_member(id)),
+        15 => match generator.draw_option(0.5, Generator::draw_text) {
+            Some(address) => Operation::MoveCoordinator(CoordinatorId(id), address),
+            None => Operation::AddCoordinator(create_member(id)),
+        },
         16 => Operation::Abort {
             round: generator.vary_value(ended_round + 1, Generator::draw_u64),
             reason: generator.draw_text(),

@@ -513,3 +513,39 @@ fn header_for_an_archived_open_round_changes_nothing() {
     cluster.submit(&submission);
     assert_eq!(cluster.state, archived);
 }
+
+#[test]
+fn snapshot_moves_a_coordinator_only_as_ordered() {
+    let (mut cluster, id) = (Cluster::start(), CoordinatorId(2));
+    let taken = create_member(1).address;
+    assert!(
+        cluster
+            .operate(Operation::MoveCoordinator(id, taken))
+            .is_err()
+    );
+    cluster
+        .operate(Operation::MoveCoordinator(id, "new.example:1".into()))
+        .unwrap();
+    let redirect = |state: &mut ClusterState| {
+        let mut members = state.committees.get_latest().members.clone();
+        members[1].address = "other.example:1".into();
+        state.next_members = Some(members);
+    };
+    assert_refused(
+        &cluster.state,
+        &cluster.state,
+        &[("next committee", &redirect)],
+    );
+    cluster.accept_banks(0..2);
+    cluster.publish();
+    let latest = cluster.state.committees.get_latest();
+    assert_eq!(
+        (latest.version, &*latest.members[1].address),
+        (1, "new.example:1")
+    );
+    assert_refused(
+        &cluster.state,
+        &cluster.state,
+        &[("next committee", &redirect)],
+    );
+}

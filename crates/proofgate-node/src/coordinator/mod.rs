@@ -2,6 +2,7 @@
 //! command that is harmless when repeated, so none needs a recovery procedure.
 
 mod access;
+mod address;
 mod attestations;
 mod availability;
 mod bank_api;
@@ -176,6 +177,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.spawn(replica.clone().compact_long_log());
     tasks.spawn(retained::sync_certificates(replica.clone()));
     tasks.spawn(signer.clone().follow_orders());
+    tasks.spawn(address::follow_addresses(node.clone(), applied.clone()));
     tasks.spawn(history.clone().record_rounds());
     tasks.spawn(claim_review::review_claims(
         key_holder.clone(),

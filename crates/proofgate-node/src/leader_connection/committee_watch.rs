@@ -147,6 +147,7 @@ impl LeaderConnection {
             }
         }
         if self.committees.read().get_latest().version > committee.version {
+            (self.node.identity.get_peers()).follow_committees(&self.committees.read());
             return true;
         }
         let is_member = committee.find_member(witness).is_some();

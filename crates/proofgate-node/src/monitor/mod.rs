@@ -32,7 +32,8 @@ pub(crate) use self::{node_metrics::DiskSample, server::serve};
 /// An alarm stays raised for this long after its latest occurrence.
 pub(crate) const ALARM_DURATION: Duration = Duration::from_secs(900);
 pub(crate) const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(5);
-const EXPIRY_REPEAT_INTERVAL: Duration = Duration::from_secs(600);
+/// An alarm whose condition lasts is logged again after this time.
+pub(crate) const ALARM_REPEAT_INTERVAL: Duration = Duration::from_secs(600);
 
 /// What only a coordinator knows: the state of the cluster, and its past rounds.
 pub(crate) trait ClusterSource: Send + Sync {
@@ -103,6 +104,23 @@ impl Monitor {
         self.alarms.lock().insert(kind, (Instant::now(), message));
     }
 
+    /// Keeps the alarm of a lasting condition raised, or ends it if `message` is `None`.
+    pub fn set_alarm(&self, kind: &'static str, message: Option<String>) {
+        let Some(message) = message else {
+            return drop(self.alarms.lock().remove(kind));
+        };
+        let is_current = self
+            .alarms
+            .lock()
+            .get(kind)
+            .is_some_and(|(raised_at, previous)| {
+                *previous == message && raised_at.elapsed() < ALARM_REPEAT_INTERVAL
+            });
+        if !is_current {
+            self.raise_alarm(kind, message);
+        }
+    }
+
     /// Raises the alarm for a message that this node has refused because it cannot decode it.
     pub fn report_unreadable_message(&self, sender: Principal, cause: impl std::fmt::Display) {
         let message = format!(
@@ -146,22 +164,8 @@ impl Monitor {
         loop {
             let own_warning = self.identity.get_expiry().describe_warning();
             let client_warning = self.identity.get_expiring_peers().describe_warning();
-            for (kind, warning) in [
-                ("certificate_expiring", own_warning),
-                ("client_certificate_expiring", client_warning),
-            ] {
-                let previous = self.alarms.lock().get(kind).cloned();
-                let is_current = |message: &String| {
-                    previous.as_ref().is_some_and(|(raised_at, previous)| {
-                        previous == message && raised_at.elapsed() < EXPIRY_REPEAT_INTERVAL
-                    })
-                };
-                match warning {
-                    Some(message) if !is_current(&message) => self.raise_alarm(kind, message),
-                    Some(_) => {}
-                    None => drop(self.alarms.lock().remove(kind)),
-                }
-            }
+            self.set_alarm("certificate_expiring", own_warning);
+            self.set_alarm("client_certificate_expiring", client_warning);
             tokio::time::sleep(EXPIRY_CHECK_INTERVAL).await;
         }
     }

@@ -431,3 +431,46 @@ async fn refusal_in_the_rollback_that_a_new_committee_starts_with_verifies() {
     assert_eq!(session.get_committees().get_latest().first_round, 3);
     refusal.verify(&session.get_committees()).unwrap();
 }
+
+#[tokio::test]
+async fn coordinators_move_to_other_addresses_and_restart_without_an_updated_consortium() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let members = cluster.list_leader_first().await;
+    for (&node, is_ordered_first) in members.iter().zip([true, false]) {
+        // The description of a further coordinator only reserves a port.
+        let address = cluster.add_coordinator().1.address;
+        let order = Operation::MoveCoordinator(CoordinatorId(node.id), address.clone());
+        if is_ordered_first {
+            let round = cluster.open_round().await;
+            cluster.operate(order.clone()).await;
+            round.submit_all().await;
+            round.finish().await;
+        }
+        cluster.kill_nodes(&[node]);
+        let update = cluster
+            .nodes
+            .get_directory()
+            .get_node(node)
+            .update_config(|config| {
+                config.listen_address = Some(address.parse().unwrap());
+                config.advertised_address = Some(address.clone());
+            });
+        update.unwrap();
+        cluster.start_nodes(&[node]);
+        if !is_ordered_first {
+            cluster.wait_for_alarm("address_mismatch", None).await;
+            cluster.operate(order).await;
+        }
+        (cluster.wait_for_status(members[2], "the move", |status| {
+            let mut nodes = status.nodes.iter();
+            nodes.any(|it| it.node == node && it.is_up && it.address.as_ref() == Some(&address))
+                && status.alarms.iter().all(|it| it.kind != "address_mismatch")
+        }))
+        .await;
+        cluster.run_round().await;
+    }
+    // Every majority of these three needs both new addresses.
+    cluster.kill_nodes(&members);
+    cluster.start_nodes(&members[..3]);
+    cluster.run_round().await;
+}
