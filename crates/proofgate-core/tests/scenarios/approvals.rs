@@ -564,14 +564,18 @@ fn sealed_round_is_aborted_only_with_approvals() {
             request_index: 0,
             is_consent: !is_sealed || is_approved,
         };
-        assert_eq!(list_signed(&cluster.state), [Subject::AbortVote(1, vote)]);
+        let expected = match vote.is_consent {
+            true => Subject::AbortStep(1, 0, AbortStep::Consent),
+            false => Subject::AbortVote(1, vote),
+        };
+        assert_eq!(list_signed(&cluster.state), [expected]);
         // A lying leader can log the abort although this signer has not consented.
         for id in [1, 2, 4].map(CoordinatorId) {
             let command = create_endorsement(&cluster.state, id).unwrap();
             cluster.state.apply(command, &mut Changes::default());
         }
         assert_eq!(
-            list_signed(&cluster.state) == [Subject::Abort(1)],
+            list_signed(&cluster.state).contains(&Subject::Abort(1)),
             vote.is_consent
         );
     }
