@@ -26,7 +26,7 @@ admin, and one suffices", so nothing stored changes its result or its bytes.
 
 ## Claims, and how to check each
 
-The tests are in `proofgate-core/tests/scenarios/approvals.rs` (S) and `proofgate/tests/operations/approvals.rs` (O). Every order in S goes through the log commands and through a replay, which must agree.
+The tests are in `proofgate-core/tests/scenarios/approvals*` (S) and `proofgate/tests/operations/approvals.rs` (O). Every order in S goes through the log commands and through a replay, which must agree.
 
 | # | Claim | Argument | Test |
 |---|---|---|---|
@@ -88,6 +88,18 @@ An eviction needs one `Evict` order per attempt, so its step can repeat until an
 `operate.rs` and `ordered_state.rs` each applied orders, and a snapshot check fails if the two differ. Now `operate.rs` only checks an order, and both call `order_effects.rs`. What is left on either side is what
 the other cannot know: the round in progress and the pending committee, or the keys that were ever issued. The three log commands differ in three conditions, which are now in one function instead of two
 overriding each other. The frozen log and the fixtures of every release replay as before.
+
+## Times
+
+Through the command line, with four coordinators on loopback and four cores, a test build, and a cluster that 0.4 had founded. One run, except where a range of three is given.
+
+| Order | `propose` | `approve`, which applies it |
+|---|--:|--:|
+| Enroll 3,000 banks | 477 ms | 251 ms |
+| Revoke one of them; the command waits until every node has the revocation | 97 to 108 ms | 547 to 797 ms |
+| Evict a coordinator | 102 ms | 865 ms |
+
+A `pause`, which needs no approval, took 93 to 107 ms there.
 
 ## What remains
 

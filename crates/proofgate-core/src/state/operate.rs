@@ -237,7 +237,7 @@ impl ClusterState {
         self.check_feasible(&self.settings, self.model, &roster)
     }
 
-    fn check_enrolled(&self, bank: BankId) -> Result<(), OperationError> {
+    pub(super) fn check_enrolled(&self, bank: BankId) -> Result<(), OperationError> {
         let enrollment = self.roster.banks.get(&bank);
         enrollment
             .map(drop)

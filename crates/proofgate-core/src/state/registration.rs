@@ -8,7 +8,7 @@ use super::{
     AuthorityError, Operation, OperationError, cluster_state::ClusterState, upgrade::Upgrade,
 };
 use crate::{
-    ConsortiumError, Grant, NodeRegistry, OperatorKey, OperatorRole, Principal, PublicKey,
+    BankId, ConsortiumError, Grant, NodeRegistry, OperatorKey, OperatorRole, Principal, PublicKey,
     Registration, Role, consortium::check_approval_threshold,
 };
 
@@ -47,7 +47,7 @@ impl ClusterState {
         }
     }
 
-    /// Runs the checks of an operation on keys, which depend on the operators' chain alone, without applying it.
+    /// Runs those checks of an operation on keys that depend on the operators' chain alone. A proposal that fails them is refused early.
     pub fn check_key_operation(&self, operation: &Operation) -> Result<(), OperationError> {
         match operation {
             Operation::SetOperator(operator, grant) => self.check_grant(*operator, grant),
@@ -55,6 +55,11 @@ impl ClusterState {
                 let site_count = self.get_authority().list_admin_sites().len();
                 Ok(check_approval_threshold(threshold, site_count)?)
             }
+            &Operation::Revoke(Principal {
+                role: Role::Bank,
+                id,
+            }) => self.check_enrolled(BankId(id)),
+            &Operation::RotateKey(bank, _) => self.check_enrolled(bank),
             _ => Ok(()),
         }
     }

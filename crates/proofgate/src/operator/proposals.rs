@@ -254,7 +254,11 @@ async fn apply_proposal(
         }
         _ => {}
     }
-    operator.apply_proposal(proposal, model.as_ref()).await?;
+    let result = operator.apply_proposal(proposal, model.as_ref()).await;
+    result.with_context(|| {
+        let id = format_id(proposal);
+        format!("proposal {id} stays approved, for `proofgate operator apply` or `withdraw`, and is not complete")
+    })?;
     match operator.follow_proposed_change(proposal).await? {
         Some(progress) => models::print_progress(&proposal.operations[0].to_string(), progress),
         None => (proposal.operations.iter()).try_for_each(super::print_done),

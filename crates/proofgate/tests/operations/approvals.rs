@@ -225,6 +225,7 @@ async fn two_sites_approve_through_the_coordinators_and_through_files() {
         "(approved by operator-1, operator-2)",
     );
 
+    first.expect_error("proofgate operator propose revoke bank-99", "not enrolled");
     let id = propose(&first, "revoke bank-1");
     first.run_script(&format!("proofgate operator withdraw {id}"));
     second.expect_error(
@@ -348,4 +349,36 @@ async fn two_sites_evict_a_third_without_a_leader() {
     cluster
         .wait_for_status("no admin is spare", has_alarm)
         .await;
+}
+
+/// The admins are in no `consortium.toml`, so two members know them only from their order records.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn suspended_members_with_empty_disks_take_approvals_and_restart() {
+    let (cluster, [_, second, third, _]) = start_shared_cluster().await;
+    cluster.run_round(&cluster.open_banks()).await;
+    let coordinators = cluster.list_nodes(Role::Coordinator);
+    coordinators
+        .iter()
+        .for_each(|&node| cluster.kill_node(node));
+    for (&node, is_wiped) in coordinators.iter().zip([false, true, true]) {
+        if is_wiped {
+            cluster.wipe_node(node).unwrap();
+        }
+        (cluster.get_node_shell(node))
+            .run_script("proofgate coordinator --config node.toml --suspend");
+        cluster.start_node(node).unwrap();
+    }
+    let operator = open_operator(&second);
+    wait_until("the members answer", async || {
+        operator.list_proposals().await.is_ok()
+    })
+    .await;
+    second.expect_error(
+        "proofgate operator evict coordinator-4",
+        "admins of 2 sites",
+    );
+    let output = approve(&third, &propose(&second, "evict coordinator-4"));
+    assert_contains(&output, "done: evict coordinator 4");
+    assert_contains(&cluster.run_operator("keys"), "approval threshold 2");
+    cluster.run_round(&cluster.open_banks()).await;
 }
