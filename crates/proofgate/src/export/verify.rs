@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, path::Path};
 use anyhow::{Context, ensure};
 use proofgate_client::audit::{self, AuditBundle, AuditError};
 use proofgate_core::{
-    BlobRef, CommitteeChain, Consortium, CoordinatorId, Digest, Principal, Role, RoundSettings,
+    BlobRef, CommitteeChain, Consortium, CoordinatorId, Digest, OperatorRole, Principal, Role,
+    RoundSettings,
     state::{ClusterState, OperatorChain, OrderedState, Roster, find_due_replacement},
 };
 use proofgate_proto::read_toml;
@@ -347,11 +348,10 @@ impl Verifier<'_> {
         let (signer, manifest) = (signed.signer, &signed.statement);
         let is_signed = ordered.is_some_and(|ordered| {
             ordered.chain.verify(signed).is_ok()
-                && !ordered
-                    .roster
-                    .exclusions
-                    .revoked_principals
-                    .contains(&signer)
+                && (ordered
+                    .get_authority()
+                    .check_role(signer, OperatorRole::Auditor))
+                .is_ok()
         });
         ensure!(
             is_signed && manifest.index == self.index.compute_digest(),

@@ -24,7 +24,8 @@ use crate::{
 #[derive(Args)]
 pub struct ModelOptions {
     /// A safetensors file
-    model: PathBuf,
+    #[arg(required = true)]
+    model: Option<PathBuf>,
     #[command(flatten)]
     roles: RoleOptions,
     /// The optimizer state to continue from, as `export` writes it
@@ -61,8 +62,14 @@ pub struct CheckpointOptions {
 }
 
 impl ModelOptions {
+    /// Returns whether a model is named. Only `approve` and `apply` can lack one.
+    pub fn has_model(&self) -> bool {
+        self.model.is_some()
+    }
+
     pub fn read_model(&self) -> anyhow::Result<(Model, OptimizerState)> {
-        let model = import_model(&self.model, &self.roles)?;
+        let path = self.model.as_ref().context("expected a model file")?;
+        let model = import_model(path, &self.roles)?;
         let optimizer_state = match &self.optimizer_state {
             Some(path) => OptimizerState::decode(read_bytes(path)?.into())
                 .with_context(|| path.display().to_string())?,

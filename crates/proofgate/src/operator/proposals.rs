@@ -61,7 +61,7 @@ pub struct ApplyOptions {
     #[arg(value_name = "ID|FILE")]
     proposal: PathBuf,
     #[command(flatten)]
-    model: Option<models::ModelOptions>,
+    model: models::ModelOptions,
     #[command(flatten)]
     eviction: EvictionFlags,
 }
@@ -178,12 +178,12 @@ impl ApplyOptions {
         &self,
         proposal: &SignedProposal,
     ) -> anyhow::Result<Option<(Model, OptimizerState)>> {
-        let Some(options) = &self.model else {
+        if !self.model.has_model() {
             return Ok(None);
-        };
+        }
         let expected = (proposal.operations.iter().find_map(Operation::find_model))
             .context("--model is given, but the proposal loads no model")?;
-        let (model, optimizer_state) = options.read_model()?;
+        let (model, optimizer_state) = self.model.read_model()?;
         let found = ModelState::from_model(&model, &optimizer_state)?;
         ensure!(
             found.list_blobs() == expected.list_blobs(),
