@@ -34,3 +34,8 @@ Each earlier fix had refined the inference, and several caused regressions.
 | Whether a dict has been trained, for `keep_statistics` | JAX replaces the dict in every step, so it has no identity |
 
 A variance under a name that shows none, such as a PyTorch buffer `sigma2`, is still averaged as a mean unless it is declared. Refusing every positive buffer would refuse each `pos_weight` and input scale.
+
+## Size
+
+The aim of a smaller package was missed. The ranks' agreement, the tolerances of a PEFT base and the check of Keras 2's numbers are deleted, but labels, the check for stale weights and Flower's own arrays are new: 3,507 lines of Python became 3,648.
+The inferences above are what could still go, at the price of breaking ordinary programs.

@@ -36,6 +36,8 @@ Unnamed like layers in a list have no such identity, so `write_initial_model` de
 
 **Rejected:** demanding names for all like layers, which refuses every subclassed model with two `Dense(64)`. And reordering instead of refusing: a list from `get_weights()` would still have the other order.
 
-**Limits:** a model file of release 0.4 has no labels, so only its names are checked. A Flower client's list has neither. Two unnamed branches of a Functional model that read the same inputs are known by their position in the graph alone. Keras 2 was tested with a stand-in only.
+**Limits:** a model file of release 0.4 has no labels, so only its names are checked. A Flower client's list has neither. Two unnamed branches of a Functional model that read the same inputs are known by their position in the graph alone.
+
+**Cost:** under `tf_keras` 2.22, `load_into` of a layer with 1,600 named sublayers took 1.2 to 1.4 s in three runs.
 
 **Tests:** `test_unnamed_layers_in_a_list_are_refused` and `test_like_layers_match_by_their_attribute_or_their_inputs`.

@@ -1,0 +1,45 @@
+"""Weights that were trained in 16 bits and then widened. These tests need no cluster."""
+
+from functools import partial
+
+import numpy as np
+import proofgate
+import pytest
+import torch
+from torch import nn
+
+
+@pytest.fixture
+def write_model(tmp_path):
+    return partial(proofgate.write_initial_model, tmp_path / "model")
+
+
+def test_a_module_that_changes_every_16_bit_value_submits_no_rounding_error(write_model):
+    model, network = write_model(nn.Linear(2, 2)), nn.Linear(2, 2).bfloat16()
+    model.load_into(network)
+    weights = {name: (tensor + 1).float() for name, tensor in network.state_dict().items()}
+    assert {tensor[1] for tensor in model._encode_trained(weights)} == {"BF16"}
+
+
+@pytest.mark.parametrize(("dtype", "expected"), [(torch.bfloat16, "BF16"), (torch.half, "F16")])
+def test_a_16_bit_flower_client_that_changes_every_value_is_recognized(
+    write_model, dtype, expected
+):
+    model = write_model(nn.Linear(8, 8))
+    arrays = {name: (torch.tensor(model[name]).to(dtype) + 1).float().numpy() for name in model}
+    assert {tensor[1] for tensor in model._encode_trained(arrays)} == {expected}
+
+
+@pytest.mark.parametrize("values", [np.full(64, 1.5), np.arange(128, 192), np.arange(64) / 8])
+def test_constants_that_fit_16_bits_are_submitted_as_they_are(write_model, values):
+    model = write_model({"weight": np.full(64, 0.3, "f4")})
+    assert model._encode_trained({"weight": values.astype("f4")})[0][1] == "F32"
+
+
+def test_three_values_that_fit_16_bits_need_their_dtype(write_model):
+    model = write_model({"weight": np.array([0.1, 0.2, 0.3], "f4")})
+    weights = {"weight": (torch.tensor(model["weight"]).bfloat16() + 1).float().numpy()}
+    with pytest.raises(proofgate.InvalidTensorError, match='"weight".*pass training_dtype'):
+        model._encode_trained(weights)
+    for dtype, expected in [(torch.bfloat16, "BF16"), ("float32", "F32"), (np.float16, "F16")]:
+        assert model._encode_trained(weights, dtype)[0][1] == expected
