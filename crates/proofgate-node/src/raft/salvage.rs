@@ -10,6 +10,7 @@ use proofgate_core::{
     Consortium, Digest,
     state::{Command, RoundCommand, Transcript},
 };
+use tracing::{instrument::WithSubscriber, subscriber::NoSubscriber};
 
 use super::{
     CommandBatch,
@@ -77,6 +78,8 @@ pub(crate) async fn salvage_log(
     }
     let later = entries.split_off(&first_index).into_values();
     let replay = state_machine.apply(stream::iter(later.map(|entry| Ok((entry, None)))));
+    // The replay would log every phase of every round.
+    let replay = replay.with_subscriber(NoSubscriber::new());
     // A damaged snapshot can break an invariant of the state, and a lying leader's entry may be what stopped the node.
     if !matches!(AssertUnwindSafe(replay).catch_unwind().await, Ok(Ok(()))) {
         tracing::warn!(
