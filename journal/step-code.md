@@ -39,6 +39,9 @@ A dense network under SGD was not finished; the earlier simulation gave it 1.08 
   estimate would not be a lower bound.
 - **Tables for small magnitudes** cut a step from 79 to 52 ms on one busy core.
 
+A coordinator needs about 35 ns per coordinate and a bank 16, against 5 for the exact step. On four cores that is some 25 ms of a close whose delivery takes seconds, so the coder was not interleaved or vectorized.
+Each further coarseness that is tried costs a pass, and magnitudes beyond the tables cost a division: the worst sum took 59 ns.
+
 ## The step names its own rule
 
 The header holds the optimizer, the scale, the total weight and the new statistics. A bank then needs neither the announcement nor the report to apply a step, and can apply the steps of rounds that it missed.
@@ -50,6 +53,8 @@ Banks no longer apply the block code. They download the model after such a round
 
 It shares no code with the service, and choosing the coarseness would need a copy of the whole entropy model. So it implements only the bins, and accepts the model of any of the four coarsenesses where rounding is allowed.
 A lost or doubled update still changes many bins.
+
+A cluster with 300 simulated banks and 70,000 parameters published two rounds at coarseness 4, in 36 KB instead of 63 KB, and the checker recomputed both models.
 
 Its `training` updates imitate the dense network in round 12. The quantiles 50%, 90% and 99% of the magnitudes of their sum are 20, 466 and 1,658, against 24, 489 and 1,643. Its rows have no columns, so
 the lossless size is 1.78 MB instead of 1.46. The `mixed` updates have 26, 63 and 100.

@@ -30,4 +30,7 @@ Fewer than `f` banks are promoted, each to at most the heaviest weight. Sizes ar
 The statistics keep 32,767 steps up to 2,184 banks, and have 23,860 at 3,000 and 2,386 at 30,000. With 2,386, the published means and variances were within 0.2% of those with 32,767, raw features included
 (`large_roster_has_fewer_steps_per_level_and_the_same_statistics`). The bound stops at 1,023, so beyond 69,000 banks some sizes are refused again, with the error that names the remedy.
 
+On a local cluster with 30,000 enrolled banks, log-normal sizes, default settings and a model with running statistics, release 0.4 refused the sizes. Now a round opens and a bank gets its receipt, at 2,000,000 and at
+20,000,000 parameters. No round with all 30,000 banks was run.
+
 An explicit `bits = 16` is still refused when it does not fit, since lowering it would overrule the operator.
