@@ -124,7 +124,7 @@ pub fn verify_with_certificates(
             announcement,
             (
                 &settings,
-                derive_model_round(&bundle.certificates, round, &settings),
+                derive_model_round(&bundle.orders, &bundle.certificates, round, &settings),
             ),
             (certificate, publication),
             data,

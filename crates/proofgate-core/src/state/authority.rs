@@ -121,6 +121,7 @@ impl<'a> Authority<'a> {
                 require_site(site.filter(|_| is_new_at_site))
             }
             LoadModel { .. }
+            | ContinueTraining(_)
             | ReplaceModel(_)
             | Configure(_)
             | SetSizes(_)

@@ -83,6 +83,17 @@ impl ClusterState {
                 require(is_first, OperationError::ModelAfterFirstRound)?;
                 self.check_feasible(&self.settings, Some((state, dimension)), &self.roster)
             }
+            Operation::ContinueTraining(prior) => {
+                let is_first = self.get_next_round_number() == 1;
+                require(is_first, OperationError::ModelAfterFirstRound)?;
+                let is_loaded = self
+                    .model
+                    .is_some_and(|(state, _)| state.model.hash == prior.model);
+                require(
+                    is_loaded && prior.is_valid(),
+                    OperationError::InvalidPriorTraining,
+                )
+            }
             Operation::Configure(ref settings) => {
                 settings.check_participant_floor(self.get_participant_floor(u64::MAX))?;
                 self.check_feasible(settings, self.model, &self.roster)

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt};
 use proofgate_model::{Model, ModelError, OptimizerState};
 use serde::{Deserialize, Serialize};
 
-use super::{CheckpointPolicy, Upgrade};
+use super::{CheckpointPolicy, PriorTraining, Upgrade};
 use crate::{
     BankId, BankSizes, CoordinatorId, Digest, Grant, Member, ModelState, OperatorKey, Principal,
     PublicKey, Registration, RoundSettings,
@@ -94,6 +94,8 @@ pub enum Operation {
     WithdrawApproval(Digest),
     /// Gives a coordinator another address, between two rounds.
     MoveCoordinator(CoordinatorId, String),
+    /// Gives the loaded model the round count and the bounds that it had in another cluster, before round 1.
+    ContinueTraining(PriorTraining),
 }
 
 impl Operation {
@@ -158,6 +160,7 @@ impl fmt::Display for Operation {
                 sizes.len()
             ),
             Self::ReplaceModel(change) => change.fmt(formatter),
+            Self::ContinueTraining(prior) => prior.fmt(formatter),
             Self::SetCheckpoints(policy) => write!(formatter, "keep {policy}"),
             Self::RecordRefusal { description, .. } => formatter.write_str(description),
             Self::RestateRevokedKeys(keys) => {

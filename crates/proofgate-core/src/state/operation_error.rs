@@ -13,6 +13,10 @@ pub enum OperationError {
     Unauthorized(#[from] super::AuthorityError),
     #[error("a model can be loaded only before round 1")]
     ModelAfterFirstRound,
+    #[error(
+        "the earlier rounds are not those of the loaded model, or have an invalid norm or step gain"
+    )]
+    InvalidPriorTraining,
     #[error("no model is loaded")]
     NoModel,
     #[error("no bank is enrolled")]

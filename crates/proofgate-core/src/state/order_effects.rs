@@ -27,6 +27,10 @@ impl OrderedValues<'_> {
         let exclusions = &mut roster.exclusions;
         match *operation {
             Operation::LoadModel { state, dimension } => *self.model = Some((state, dimension)),
+            Operation::ContinueTraining(prior) => self
+                .model
+                .iter_mut()
+                .for_each(|(state, _)| prior.apply_to(state)),
             Operation::Configure(ref settings) => *self.settings = settings.clone(),
             Operation::Enroll(ref banks) => {
                 for &(bank, key) in banks {

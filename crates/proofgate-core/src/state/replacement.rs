@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use proofgate_model::{TrainingSettings, WorsenedMetric};
 
-use super::{Operation, Order, Phase, Round, cluster_state::ClusterState};
+use super::{Operation, Order, Phase, PriorTraining, Round, cluster_state::ClusterState};
 use crate::{AbortReason, Certificate, Endorsed, ModelState, Replacement, RoundResult, Signed};
 
 /// Returns the replacement that the round after `certificates` carries out if it opens under `orders`, with
@@ -38,10 +38,40 @@ pub fn find_due_replacement(
 }
 
 /// Returns the number of `round` among the rounds of its model, from 1. A loaded model starts again, and a
-/// rollback continues the count of the round that it restores. `certificates` cover the earlier rounds.
+/// rollback continues the count of the round that it restores. So does a restore. `certificates` cover the earlier rounds.
 ///
 /// From version 3 of the rules in `settings` on, earlier rounds count only if they were published.
 pub fn derive_model_round(
+    orders: &[Arc<Signed<Order>>],
+    certificates: &[Arc<Endorsed<Certificate>>],
+    round: u64,
+    settings: &TrainingSettings,
+) -> u64 {
+    let prior = find_prior_training(orders, certificates, round);
+    count_own_rounds(certificates, round, settings)
+        .saturating_add(prior.map_or(0, |it| it.round_count))
+}
+
+/// Returns the training in another cluster of the model from which `round` starts.
+pub(super) fn find_prior_training(
+    orders: &[Arc<Signed<Order>>],
+    certificates: &[Arc<Endorsed<Certificate>>],
+    round: u64,
+) -> Option<PriorTraining> {
+    let prior = (orders.iter().rev()).find_map(|order| match order.statement.operation {
+        Operation::ContinueTraining(prior) => Some(Some(prior)),
+        Operation::LoadModel { .. } => Some(None),
+        _ => None,
+    })??;
+    let mut replacements =
+        list_ancestors(certificates, round).filter_map(Certificate::get_replacement);
+    replacements
+        .all(|it| it.source_round.is_some())
+        .then_some(prior)
+}
+
+/// Does the same as [`derive_model_round`], for the rounds of this cluster alone.
+fn count_own_rounds(
     certificates: &[Arc<Endorsed<Certificate>>],
     round: u64,
     settings: &TrainingSettings,
@@ -68,13 +98,21 @@ pub(super) fn list_model_publications(
     certificates: &[Arc<Endorsed<Certificate>>],
     round: u64,
 ) -> impl Iterator<Item = &Certificate> {
+    list_ancestors(certificates, round).filter(|it| it.get_publication().is_some())
+}
+
+/// Does the same as [`list_model_publications`], with the rounds that were aborted or replaced the model.
+fn list_ancestors(
+    certificates: &[Arc<Endorsed<Certificate>>],
+    round: u64,
+) -> impl Iterator<Item = &Certificate> {
     let mut last_round = round.saturating_sub(1);
     (certificates.iter().rev().map(|signed| &signed.statement)).filter(move |certificate| {
         let is_ancestor = certificate.round <= last_round;
         if let Some(replacement) = certificate.get_replacement().filter(|_| is_ancestor) {
             last_round = replacement.source_round.unwrap_or(0);
         }
-        is_ancestor && certificate.get_publication().is_some()
+        is_ancestor
     })
 }
 
@@ -105,6 +143,7 @@ impl ClusterState {
     /// Returns [`derive_model_round`] of the next round.
     pub(super) fn derive_next_model_round(&self) -> u64 {
         derive_model_round(
+            self.operator_chain.get_orders(),
             &self.certificates,
             self.get_next_round_number(),
             &self.settings.training,

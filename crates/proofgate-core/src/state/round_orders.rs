@@ -61,13 +61,19 @@ impl<'a> RoundOrders<'a> {
         );
         let floor = charter.map_or(1, |charter| charter.get_floor(announcement.round));
         let model = (base, announcement.plan.dimension as u64);
-        let model_round = derive_model_round(certificates, announcement.round, &settings.training);
+        let model_round = derive_model_round(
+            earlier,
+            certificates,
+            announcement.round,
+            &settings.training,
+        );
         let is_loaded = ordered_state
             .initial_model
             .is_none_or(|(initial, _)| initial == base);
         let classes =
             (ordered_state.chain.derive_classes(announcement)).ok_or(OrdersError::UnknownHead)?;
         let gain = derive_step_gain(
+            earlier,
             certificates,
             announcement.round,
             &settings.training,

@@ -6,17 +6,18 @@ use std::{collections::BTreeSet, sync::Arc};
 use proofgate_model::TrainingSettings;
 
 use super::{
-    ClusterState, Operation, OperationError, OperatorChain, Roster,
-    replacement::list_model_publications,
+    ClusterState, Operation, OperationError, OperatorChain, Order, PriorTraining, Roster,
+    replacement::{derive_model_round, find_prior_training, list_model_publications},
 };
 use crate::{
-    Announcement, BankId, BankSizes, Certificate, Endorsed, MAX_BANK_COUNT, Role, RoundSettings,
-    WeightClasses,
+    Announcement, BankId, BankSizes, Certificate, Digest, Endorsed, MAX_BANK_COUNT, Role,
+    RoundSettings, Signed, WeightClasses,
 };
 
 /// Returns the step gain for the plan of `round`: that of the latest published round of its model. It is
 /// 1 in a round without weights.
 pub(super) fn derive_step_gain(
+    orders: &[Arc<Signed<Order>>],
     certificates: &[Arc<Endorsed<Certificate>>],
     round: u64,
     settings: &TrainingSettings,
@@ -26,6 +27,41 @@ pub(super) fn derive_step_gain(
     if classes.get_class_floor().is_none() {
         return 1.0;
     }
+    derive_weighted_gain(orders, certificates, round, settings, min_participants)
+}
+
+/// Returns what a new cluster needs to continue with `model`, from which `round` would start.
+pub fn derive_prior_training(
+    orders: &[Arc<Signed<Order>>],
+    certificates: &[Arc<Endorsed<Certificate>>],
+    (round, model): (u64, Digest),
+    settings: &TrainingSettings,
+    min_participants: u32,
+) -> PriorTraining {
+    let (weights, statistics) = match certificates.iter().rfind(|it| it.statement.round < round) {
+        Some(signed) => {
+            let profile = signed.statement.state.profile;
+            (profile.weights, profile.statistics)
+        }
+        None => find_prior_training(orders, certificates, round)
+            .map_or((None, None), |it| (it.weights, it.statistics)),
+    };
+    PriorTraining {
+        model,
+        round_count: derive_model_round(orders, certificates, round, settings) - 1,
+        step_gain: derive_weighted_gain(orders, certificates, round, settings, min_participants),
+        weights,
+        statistics,
+    }
+}
+
+fn derive_weighted_gain(
+    orders: &[Arc<Signed<Order>>],
+    certificates: &[Arc<Endorsed<Certificate>>],
+    round: u64,
+    settings: &TrainingSettings,
+    min_participants: u32,
+) -> f64 {
     let latest = if settings.get_version() > 2 {
         list_model_publications(certificates, round).next()
     } else {
@@ -34,6 +70,9 @@ pub(super) fn derive_step_gain(
             .filter(|certificate| certificate.round < round)
             .find(|it| it.get_publication().is_some() || it.get_replacement().is_some())
     };
+    if latest.is_none() {
+        return find_prior_training(orders, certificates, round).map_or(1.0, |it| it.step_gain);
+    }
     let rule = settings.resolve_gain_rule(min_participants);
     (latest.and_then(Certificate::get_report))
         .map_or(1.0, |report| rule.compute_gain(&report.norm_histogram))
@@ -125,6 +164,7 @@ impl ClusterState {
         self.operator_chain.find_sizes().map_or(1.0, |sizes| {
             let classes = sizes.derive_classes(min_participants, training);
             derive_step_gain(
+                self.operator_chain.get_orders(),
                 &self.certificates,
                 round,
                 training,

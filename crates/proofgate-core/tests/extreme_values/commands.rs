@@ -69,7 +69,7 @@ fn apply_order(cluster: &mut Cluster, generator: &mut Generator) {
 fn draw_operation(state: &ClusterState, generator: &mut Generator) -> Operation {
     let principal = generator.draw_principal();
     let (id, ended_round) = (principal.id, state.certificates.len() as u64);
-    match generator.0.random_range(0..31) {
+    match generator.0.random_range(0..32) {
         0..=5 => Operation::Configure(generator.draw_round_settings()),
         6 => Operation::LoadModel {
             state: generator.draw_model_state(),
@@ -124,6 +124,16 @@ fn draw_operation(state: &ClusterState, generator: &mut Generator) -> Operation 
         ),
         26 => Operation::SetApprovalThreshold(generator.draw_u32()),
         27 => Operation::WithdrawApproval(compute_hash(&id)),
+        28 => {
+            let drawn = generator.draw_model_state();
+            Operation::ContinueTraining(PriorTraining {
+                model: state.model.map_or(drawn, |(loaded, _)| loaded).model.hash,
+                round_count: generator.draw_u64(),
+                step_gain: generator.vary_value(2.0, Generator::draw_f64),
+                weights: drawn.profile.weights,
+                statistics: drawn.profile.statistics,
+            })
+        }
         _ => {
             let round_limit = generator.draw_option(0.5, Generator::draw_u64);
             generator.vary_value(Operation::Resume { round_limit }, |_| Operation::Pause)

@@ -229,24 +229,3 @@ fn known_issue_update_that_was_not_computed_from_the_model_gets_a_receipt() {
         "known issue: an update that no training produced has a receipt"
     );
 }
-
-/// `operator restore` loads its model and optimizer state with the same order as this cluster's set-up.
-#[test]
-#[should_panic(expected = "known issue: round 1 discards a loaded momentum")]
-fn known_issue_first_round_applies_a_loaded_momentum() {
-    let settings = RoundSettings {
-        training: Default::default(),
-        ..create_settings()
-    };
-    let mut cluster = Cluster::configure(&create_consortium(4));
-    cluster.operate(Operation::Configure(settings)).unwrap();
-    cluster.advance();
-    let plan = &cluster.get_round().announcement.statement.plan;
-    let proofgate_model::Optimizer::FedAvgM { momentum, .. } = plan.optimizer else {
-        panic!("expected fedavgm: {plan:?}");
-    };
-    assert!(
-        momentum > 0.0,
-        "known issue: round 1 discards a loaded momentum"
-    );
-}

@@ -212,7 +212,7 @@ fn warm_up_counts_from_the_first_round_of_the_model() {
     let version_3 = proofgate_model::TrainingSettings::default();
     let list_model_rounds = |cluster: &Cluster, settings| {
         let certificates = &cluster.state.certificates;
-        Vec::from_iter((1..=12).map(|round| derive_model_round(certificates, round, settings)))
+        Vec::from_iter((1..=12).map(|round| derive_model_round(&[], certificates, round, settings)))
     };
     assert_eq!(list_model_rounds(&cluster, &version_3), [1; 12]);
     for round in [1, 3, 4, 5, 6, 8, 10, 11] {
@@ -221,4 +221,68 @@ fn warm_up_counts_from_the_first_round_of_the_model() {
     let expected = [1, 2, 1, 2, 3, 4, 5, 1, 2, 3, 4, 5];
     assert_eq!(list_model_rounds(&cluster, &version_3), expected);
     assert_eq!(list_model_rounds(&cluster, &version_2), expected);
+}
+
+#[test]
+fn prior_training_counts_until_another_model_is_loaded() {
+    let settings = RoundSettings {
+        training: Default::default(),
+        ..create_settings()
+    };
+    let mut cluster = Cluster::configure(&create_consortium(4));
+    cluster.operate(Operation::Configure(settings)).unwrap();
+    let prior = PriorTraining {
+        model: cluster.state.model.unwrap().0.model.hash,
+        round_count: 7,
+        step_gain: 2.0,
+        weights: Some(proofgate_model::NormSummary {
+            median: 0.2,
+            bound: 0.3,
+        }),
+        statistics: None,
+    };
+    let other = PriorTraining {
+        model: compute_hash(&0),
+        ..prior
+    };
+    cluster
+        .operate(Operation::ContinueTraining(other))
+        .unwrap_err();
+    cluster.operate(Operation::ContinueTraining(prior)).unwrap();
+    let (state, training) = (&cluster.state, &cluster.state.settings.training);
+    let orders = state.operator_chain.get_orders();
+    assert_eq!(
+        derive_prior_training(orders, &[], (1, prior.model), training, 2),
+        prior
+    );
+
+    cluster.advance();
+    let plan = &cluster.get_round().announcement.statement.plan;
+    let expected = proofgate_model::Optimizer::FedAvgM {
+        learning_rate: 1.0,
+        momentum: 0.5,
+    };
+    assert_eq!(plan.optimizer, expected);
+    assert!((plan.get_l2_bound() - 0.3).abs() < 1e-9);
+    cluster
+        .operate(Operation::ContinueTraining(prior))
+        .unwrap_err();
+
+    let reason = "test".into();
+    cluster
+        .operate(Operation::Abort { round: 1, reason })
+        .unwrap();
+    cluster.advance();
+    cluster
+        .operate(Operation::ReplaceModel(create_change(&cluster, 1)))
+        .unwrap();
+    let reason = "test".into();
+    cluster
+        .operate(Operation::Abort { round: 2, reason })
+        .unwrap();
+    cluster.advance();
+    let state = &cluster.state;
+    let (orders, training) = (state.operator_chain.get_orders(), &state.settings.training);
+    let count_rounds = |round| derive_model_round(orders, &state.certificates, round, training);
+    assert_eq!([2, 4].map(count_rounds), [8, 1]);
 }

@@ -7,7 +7,10 @@ use bytes::Bytes;
 use proofgate_client::audit::AuditBundle;
 use proofgate_core::{
     BankSizes, BlobRef, ModelState, RoundSettings, Signed,
-    state::{CheckpointPolicy, Operation, OperatorChain, Order, Roster, find_due_replacement},
+    state::{
+        CheckpointPolicy, Operation, OperatorChain, Order, PriorTraining, Roster,
+        derive_prior_training, find_due_replacement,
+    },
 };
 use proofgate_proto::read_toml;
 
@@ -19,6 +22,8 @@ pub struct RestorePoint {
     pub description: String,
     /// The encoded model and optimizer state.
     pub files: [Bytes; 2],
+    /// `None` if no round has trained the model.
+    pub prior_training: Option<PriorTraining>,
     pub settings: RoundSettings,
     pub roster: Roster,
     pub sizes: Option<BankSizes>,
@@ -53,27 +58,41 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
     };
     let latest_round = index.certificates.len() as u64;
     let pending = find_due_replacement(&orders, &index.certificates).filter(|_| round.is_none());
-    let (description, files) = match pending {
+    let (description, files, source_round) = match pending {
         Some((replacement, state)) => {
             let description = format!("the ordered model {}", state.model.hash);
             let files = read_ordered_model(directory, replacement.order_index, state);
             let files = files.with_context(|| {
                 format!("it lacks {description}; --round {latest_round} selects the model before that order")
             })?;
-            (description, files)
+            (description, files, replacement.source_round)
         }
         None => {
             let round = round.unwrap_or(latest_round);
             let files = read_certified_model(directory, &index, &orders, round)?;
-            (format!("round {round}"), files)
+            (format!("round {round}"), files, Some(round))
         }
     };
+    let settings: RoundSettings = read_toml(&directory.get_path(SETTINGS_FILE))?;
+    let roster: Roster = directory.read_json(ROSTER_FILE)?;
+    let prior_training = source_round.map(|round| {
+        let min_participants = settings.resolve_min_participants(roster.banks.len() as u32, 1);
+        let start = (round + 1, BlobRef::compute(&files[0]).hash);
+        derive_prior_training(
+            &orders,
+            &index.certificates,
+            start,
+            &settings.training,
+            min_participants,
+        )
+    });
     let chain = OperatorChain::from_unverified(orders);
     Ok(RestorePoint {
+        prior_training: prior_training.filter(|prior| prior.round_count > 0),
         description,
         files,
-        settings: read_toml(&directory.get_path(SETTINGS_FILE))?,
-        roster: directory.read_json(ROSTER_FILE)?,
+        settings,
+        roster,
         sizes: chain.find_sizes(),
         checkpoint_policy: chain.list_checkpoint_policies().next(),
     })

@@ -29,6 +29,7 @@ struct Restoration {
     settings: RoundSettings,
     operations: Vec<Operation>,
     model: (Model, OptimizerState),
+    continuation: Option<Operation>,
     description: String,
 }
 
@@ -43,6 +44,10 @@ impl RestoreOptions {
             print_done(operation)?;
         }
         models::load_model(operator, restoration.model, false).await?;
+        if let Some(operation) = restoration.continuation {
+            operator.operate(operation.clone()).await?;
+            print_done(&operation)?;
+        }
         print_line(format_args!(
             "done: restore {} of the export; `proofgate operator resume` opens round 1",
             restoration.description
@@ -58,10 +63,12 @@ impl RestoreOptions {
             settings,
             mut operations,
             model,
+            continuation,
             ..
         } = self.read_restoration(operator, client).await?;
         operations.insert(0, Operation::Configure(settings));
         operations.push(Operation::from_model(&model.0, &model.1)?);
+        operations.extend(continuation);
         Ok(Plan {
             operations,
             model: Some(model),
@@ -117,6 +124,7 @@ impl RestoreOptions {
             settings: point.settings,
             operations,
             model,
+            continuation: point.prior_training.map(Operation::ContinueTraining),
             description: point.description,
         })
     }

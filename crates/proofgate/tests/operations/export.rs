@@ -498,3 +498,32 @@ async fn an_export_without_its_signature_passes_only_on_request() {
     let report = shell.run_script(&format!("{VERIFY} --allow-unsigned"));
     assert_contains(&report, "not included: the audit bundles of round 1");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restored_cluster_takes_the_step_that_the_lost_one_would_have() {
+    let settings = RoundSettings {
+        training: Default::default(),
+        ..create_settings()
+    };
+    let cluster = TestCluster::start_minimal(settings).await;
+    let banks = cluster.open_banks();
+    for _ in 0..2 {
+        cluster.run_round(&banks[..1]).await;
+    }
+    let certificate = cluster.run_round(&banks[..1]).await.certificate;
+    cluster.operator_shell.run_script(EXPORT);
+    let get_next_plan = async |cluster: &TestCluster| {
+        cluster.open_held_round().await;
+        let info = cluster.operator.get_session().get_round().await.unwrap();
+        info.current.unwrap().announcement.statement.plan.clone()
+    };
+    let expected = get_next_plan(&cluster).await;
+    cluster.kill_nodes();
+
+    let restored = restore_export(&cluster, certificate.statement.state.model.hash).await;
+    assert_eq!(get_next_plan(&restored).await, expected);
+    restored.finish_round(&restored.open_banks()[..1]).await;
+    restored
+        .operator_shell
+        .run_script(&format!("{EXPORT}; {VERIFY}"));
+}

@@ -141,6 +141,7 @@ impl<'a> TaskRunner<'a> {
             announcement: round.announcement.clone(),
             settings: round.settings.training.clone(),
             model_round: derive_model_round(
+                state.operator_chain.get_orders(),
                 &state.certificates,
                 round.get_number(),
                 &round.settings.training,
