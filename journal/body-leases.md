@@ -10,7 +10,7 @@ Yet an upload that was delivering bytes at the end of the window was refused. `B
 | Option | Result |
 |---|---|
 | End the wait after 1 s of silence, as release 0.3 did | Refuses banks whose link is about to return. It remains as `silence_timeout` |
-| 15 s of silence, the outage that the training advice already allows for | Chosen. The dead uploads cost under 17 s at 500,000 and at 20,000,000 parameters |
+| 15 s of silence, the outage that the training advice already allows for | Chosen. The three dead uploads cost 14.3 s instead of 86.5 |
 | Progress renews the whole lease | An upload of a small model that died at the deadline would cost 16 s instead of its window of 4 to 5 s. So progress past the window renews it for 4 s only |
 | Any byte counts as progress | A hopeless upload would hold every round for a quarter of its duration. So the rate must finish it by then |
 | A fixed upload limit of a quarter of the round | Shorter than the window in short rounds and for large models. With two windows as its minimum, it also replaces the doubled window and the 4 s for a resumption |

@@ -60,3 +60,37 @@ A delay can have other causes, such as a change of route. A limit that then stay
 Not built: pausing the newest uploads instead of waiting for completions (their credit is already granted, up to the whole body), and the delays of the existing polls as the signal (they are 2 s apart while a coordinator drops packets).
 
 A bank's first 120 KiB no longer go with its call, which costs a large body one round trip. After a restart, hundreds of banks would send them at once, past any admission.
+
+**Blame for a late copy.** With a site's disks at 1%, a round of 20,000,000 parameters took 17.4 s against 1.0 s with the site lost. Two late copies between healthy nodes had explained the slow node's one as well, so it returned to the ring, and got a copy that could not move again.
+An end whose capacity is under a quarter of what the other end stores is now blamed first: 1.8 s. At 3% the round still takes 7.0 s.
+
+## Measurements
+
+Real processes on three cores of a busy machine, with default settings. Release 0.4 is a release build, and the new code a development build. There was no time for three runs of each.
+
+| Workload | Release 0.4 | With admission and leases |
+|---|---|---|
+| `overload.toml` with 200 banks in 7 s, on 50 Mbit/s. The links need 22 s from the start of the burst | One run: turnaround 139 s, 3.7 GB sent in 48,955 calls, and for a while no leader | Two runs: 21.9 and 21.6 s, 0.27 GB in 200 calls, every bank accepted, and no alarm but `ingest_saturated` |
+| `overload.toml` with `duration_s = 110` | One run: aborted, with 404 `body_missing` and 146 `late` | One run, before the last two changes: 35.6 s, 0.86 GB in 631 calls, and **7 honest banks `late`** |
+| The 200 banks with `disk_mib_s = 6`. The disks need 22 s | It has no such key | 38.2 and 28.1 s, 0.27 GB, every bank accepted, and a **false `unreachable_from_banks`** |
+| One dead upload of four, 8,000,000 parameters | Not run | Awaited for 13.9 s; for 22.9 s while two other clusters shared the cores |
+
+The seven late banks sent their headers 0.7 to 1.5 s before the deadline, when 600 banks open their spare connections. Five of their upload calls, to other nodes, stalled at the same time, so the banks' processes probably lacked CPU. That is not proven.
+
+The disks miss the target. The data was on a tmpfs, so writes were buffered and only syncs waited. A sync's delay is a sawtooth, and a node whose uploads wait for a partner's disk sees none of its own; both let the limit grow, and syncs reached 4 s. A node then stops its statuses after 750 ms, and waiting banks call others.
+The simulation models direct writes, and missed this. A partner's delay should count toward its senders' limits, and a disk that is only slow should not stop the statuses.
+
+`simulate --random 14` (links of 2.5 Mbit/s) passed once and refused an honest bank once. Seed 21 (disks of 0.4 MiB/s) and `thin_links.toml` still exceed the checker's limit for a stall.
+In the simulation, 500 random seeds refused no live bank and sent at most 1.1 times the bodies; five had an election, and one put a copy on a coordinator.
+
+## What remains
+
+First the misses above, and `bad_day.toml` on real machines, which was not run. Then, in this order:
+
+1. **One failure detector.** A pure function in `proofgate_core::flow` from heartbeats to healthy, degraded, down or unknown, for storing, voting and serving. The view carries its result in place of `is_slow`, `is_drained`, `is_log_stuck`, `is_unreadable` and the raw delays, so that nodes stop deriving the placement themselves.
+   Capacity is the better input: it is a rate, it outlasts the node's removal, and it needs no median of delays. Weight the ring by it, and let a node send *waiting* uploads to one without a backlog, which wastes no byte. Ejection is then only for the uploads in progress at a very slow node.
+2. **Folds fail on silence, not on duration.** The first two folds of an overload still time out, before the scheduler has a measured duration. `LEADER_CHANGE_TIMEOUT` in the ingest role should follow the measured commit.
+3. **One upload at a time.** A call now sends nothing before its credit, so a hedge is already a query for the offset. What is left: delete `awaits_credit` and `omits_eager_bytes` for banks; let a bank's progressing call keep its body against a newer one, as it does against a copy (`TAKEOVER_TIMEOUT`), while the newer gets statuses (`is_stuck` must not count that wait);
+   then delete `upload.lock`. Replace leads and rate samples by one watchdog that moves on neither progress nor a wait.
+4. **Admission for small bodies, verifiers and coordinators' CPU.** Bodies of up to 120 KiB bypass it, so 30,000 banks with a tiny model behave as before. The memory budget's penalties may be unnecessary behind admission.
+5. **The upload limit as a setting**, announced with the round.
