@@ -66,6 +66,7 @@ async fn open_fixture_cluster(shell: &Shell) -> LocalCluster {
         ("operator/identity", Principal::new(Role::Operator, 1)),
         ("banks/1/identity", BankId(1).into()),
         ("banks/2/identity", BankId(2).into()),
+        ("banks/3/identity", BankId(3).into()),
     ] {
         issue_identity(&authority, &shell.directory.join(path), principal).unwrap();
     }
@@ -313,17 +314,14 @@ async fn a_cluster_of_version_2_completes_its_interrupted_round() {
     }
 }
 
-/// The hash is the one that release 0.3 publishes, with its own defaults.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_cluster_of_version_3_completes_its_interrupted_round() {
-    let (_directory, shell) = extract_fixture(3);
+/// Starts a cluster that `create.sh` has stopped in round 12, and checks that it publishes `expected_hash`.
+async fn complete_round_12(shell: &Shell, expected_hash: &str) -> LocalCluster {
     let report =
         shell.read_json("proofgate audit verify round.audit --receipt receipt-11-1.json --json");
     assert_eq!(report["verified_proof_count"], 6);
     assert_eq!(report["weights"], serde_json::json!([9, 9, 9, 1, 1, 1]));
-    shell.run_script("proofgate audit verify-export export --allow-unsigned");
 
-    let cluster = open_fixture_cluster(&shell).await;
+    let cluster = open_fixture_cluster(shell).await;
     let evicted = Principal::new(Role::Coordinator, 4);
     let nodes = [Role::Coordinator, Role::Verifier].map(|role| cluster.list_nodes(role));
     for node in nodes.concat().into_iter().filter(|&node| node != evicted) {
@@ -337,8 +335,57 @@ async fn a_cluster_of_version_3_completes_its_interrupted_round() {
     let model = session.get_model(Some(12)).await.unwrap();
     assert_eq!(
         proofgate_core::Digest(model.get_hash()).to_string(),
-        "690b6d8f43035d3c13d5a08c51b4253d29ef22b1b93a032e1ff4df0a9836d281"
+        expected_hash
     );
+    cluster
+}
+
+/// The hash is the one that release 0.4 publishes, with `step_bits` and a stored remainder.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_of_version_4_completes_its_interrupted_round() {
+    let (_directory, shell) = extract_fixture(4);
+    shell.run_script("proofgate audit verify-export export");
+    let expected_hash = "9d049a5f7a5a4a7811ce76c8501f26a42726c03087517de1b92504a2d4839193";
+    let cluster = complete_round_12(&shell, expected_hash).await;
+
+    let operator = shell.with_variable("PROOFGATE_CONFIG", "operator/operator.toml");
+    let log = operator.run_script("proofgate operator log");
+    for expected in ["add operator-2", "(refused: round 99 is not in progress)"] {
+        assert_contains(&log, expected);
+    }
+    // The next round has the rules of this release, and starts from the optimizer state of 0.4.
+    operator.run_script("proofgate operator resume --rounds 1");
+    let submit = async |id| {
+        let bank = cluster.open_bank(BankId(id)).unwrap();
+        let round = bank.await_next_round().await.unwrap();
+        assert_eq!(round.get_number(), 13);
+        assert!(bank.find_receipt(12).await.is_some());
+        bank.submit(&round, vec![1_i16; 4]).await.unwrap();
+    };
+    tokio::join!(submit(1), submit(2), submit(3));
+    let session = cluster.open_operator().unwrap().get_session().clone();
+    let ended = tokio::time::timeout(TIMEOUT, session.await_certificate(13, None, None));
+    let certificate = ended.await.unwrap().unwrap().certificate;
+    assert!(certificate.statement.get_publication().is_some());
+    operator.run_script(
+        "for round in 12 13; do
+            proofgate audit fetch --round $round --proofs --output fetched.audit
+            proofgate audit verify fetched.audit
+        done
+        proofgate operator rollback 7
+        proofgate operator export --output export
+        proofgate audit verify-export export
+        cmp export/models/7.safetensors export/models/14.safetensors",
+    );
+}
+
+/// The hash is the one that release 0.3 publishes, with its own defaults.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_of_version_3_completes_its_interrupted_round() {
+    let (_directory, shell) = extract_fixture(3);
+    shell.run_script("proofgate audit verify-export export --allow-unsigned");
+    let expected_hash = "690b6d8f43035d3c13d5a08c51b4253d29ef22b1b93a032e1ff4df0a9836d281";
+    let _cluster = complete_round_12(&shell, expected_hash).await;
 
     let operator = shell.with_variable("PROOFGATE_CONFIG", "operator/operator.toml");
     let checkpoints = operator.run_script("proofgate operator checkpoints");
