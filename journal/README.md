@@ -97,3 +97,16 @@ their time; [docs/](../docs) has the current ones.
 | [statistics-levels.md](statistics-levels.md) | How running statistics follow honest banks, and omit one that is far from the others |
 | [cost-of-the-fixes.md](cost-of-the-fixes.md) | What the fixes since 0.3 cost in latency |
 | [flaky-tests.md](flaky-tests.md) | Which load reproduced rare test failures, and the bugs among their causes |
+| [flow-control.md](flow-control.md) | Why the service collapsed under overload, how that is simulated, and how a node admits uploads |
+| [body-leases.md](body-leases.md) | How long a round waits for a missing body |
+| [raft-timers.md](raft-timers.md) | How Raft's timeouts follow measurements |
+| [simulated-disks-and-close-time.md](simulated-disks-and-close-time.md) | How the simulator limits disks, and measures the service's share of the turnaround |
+| [step-code.md](step-code.md) | How the sum is coded for its download |
+| [weight-headroom.md](weight-headroom.md) | How sizes fit the modulus with 30,000 banks |
+| [bank-latency.md](bank-latency.md) | Where a bank's time goes from `submit` to the first byte |
+| [declared-roles.md](declared-roles.md) | Why the operator declares what a tensor is |
+| [roles-and-approvals.md](roles-and-approvals.md) | How no single key or site can change whom the cluster trusts |
+| [keys-in-tokens.md](keys-in-tokens.md) | How keys stay in a PKCS#11 token |
+| [salvage.md](salvage.md) | How to read old and damaged directories offline |
+| [deployment.md](deployment.md) | How the alert rules, the dashboard and the chart are checked |
+| [tasks.md](tasks.md) | How one cluster will train several models |

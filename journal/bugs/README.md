@@ -1,83 +1,66 @@
 # Bugs
 
 Each file says who found the bug, how it showed, its cause, the fix or the failed attempts, its test and its cost.
-The [known issues](../../README.md#known-issues) rank the open ones.
+The [known issues](../../docs/known-issues.md) rank the open ones.
 
 ## Open, in whole or in part
 
-- [Abort waits for a missing signer](abort-waits-for-a-missing-signer.md)
-- [An adapter with a name was refused, and a 16-bit client could be missed](adapters-and-16-bit-clients-unrecognized.md)
 - [Banks that reach no coordinator](banks-that-reach-no-coordinator.md)
-- [The running statistics of a PEFT base drifted from the published model](base-statistics-drift-under-an-adapter.md)
-- [The default step withheld the coefficient of a raw feature](compact-step-withholds-a-small-weight.md)
+- [The clones of a tied tensor counted twice in the norm](clones-count-twice.md)
 - [Congested links refuse banks](congested-links-refuse-banks.md)
+- [An earlier committee's majority verified a receipt or an abort](earlier-committee-accepts-minority.md)
 - [An eviction counted empty disks as witnesses, and dropped a confirmed order](eviction-counts-empty-disks.md)
 - [After an eviction, a refused submission became `late`](false-late-after-eviction.md)
-- [A `FlaxLayer` published a negative variance](flax-layer-publishes-negative-variance.md)
-- [The scale of a Keras float8 layer was published as 0](float8-scale-is-published-as-zero.md)
 - [A holder with hung reads got the timeout of a thin link](hung-holder-gets-the-thin-link-timeout.md)
-- [An intact file stayed set aside after a wrong read](intact-file-stays-set-aside.md)
-- [A Keras variable that is neither trained nor a statistic kept its initial value](keras-state-keeps-initial-value.md)
+- [Banks that only reported a metric drove the bound to its floor](idle-banks-lower-the-bound.md)
 - [Keras variables with equal shapes were swapped](keras-variables-are-swapped.md)
 - [A replacement under a lying leader lost the last rounds, or a confirmed order](last-rounds-at-replaced-member.md)
+- [A saved refusal stopped verifying](leaver-signs-a-later-refusal.md)
 - [A bank that had lost its saved submission got `commitment_conflict`](lost-submission-conflicts.md)
-- [A retained proof that every node had misread once was deleted](misread-proof-is-deleted.md)
-- [A bank that started at an evicted coordinator stayed there](new-session-at-evicted-coordinator.md)
+- [Published models revealed single records](models-reveal-records.md)
 - [A newcomer refused the state of an eviction, and accused the honest leader](newcomer-refuses-the-state-of-an-eviction.md)
-- [A volume that had missed an eviction was not read, even as the only copy](old-volume-was-not-read.md)
 - [One bank in 20 poisoned running statistics, and rare features were clipped](one-bank-poisons-running-statistics.md)
-- [A repeated eviction leaves an aborted round without its announcement](open-aborted-round-lacks-announcement.md)
-- [The clones of a tied tensor count twice in the norm](open-clones-count-twice.md)
-- [An earlier committee's majority verifies a receipt or an abort](open-earlier-committee-accepts-minority.md)
-- [One site can fork a committee of 3, 5 or 7](open-fork-of-odd-committee.md)
-- [A hacked coordinator can pad the others' state](open-hostile-raft-peer.md)
-- [A lying leader can close early, leave banks out and stall](open-lying-leader-leaves-banks-out.md)
-- [Published models reveal single records](open-models-reveal-records.md)
+- [Open: a repeated eviction leaves an aborted round without its announcement](open-aborted-round-lacks-announcement.md)
+- [Open: one site can fork a committee of 3, 5 or 7](open-fork-of-odd-committee.md)
+- [Open: a hacked coordinator can pad the others' state](open-hostile-raft-peer.md)
+- [Open: a lying leader can close early, leave banks out and stall](open-lying-leader-leaves-banks-out.md)
 - [A proof does not show that training ran](open-no-proof-of-training.md)
-- [With cut links and a member down, the one coordinator that reaches a majority may not be elected](open-partial-links-elect-no-leader.md)
 - [Behind a proxy, an early outage can cost a slow bank its round](open-proxy-repeats-an-upload.md)
-- [A lying leader can apply a refused order](open-refused-order-is-applied.md)
-- [After a restart, a logged fold could count as abandoned](open-restart-deletes-a-logged-fold.md)
-- [A bank that restarts just before the deadline is late if its first coordinators are silent](open-restart-just-before-the-deadline.md)
-- [A restored cluster repeats the warm-up, and so discards the momentum](open-restore-repeats-the-warm-up.md)
-- [A returning coordinator can fill its own disk](open-returning-coordinator-fills-its-disk.md)
+- [Open: a lying leader can apply a refused order](open-refused-order-is-applied.md)
+- [Open: a restored cluster repeats the warm-up, and so discards the momentum](open-restore-repeats-the-warm-up.md)
 - [An upload stays on a second slow path](open-second-slow-path.md)
-- [A leader ignores a SIGTERM during an eviction](open-signal-lost-during-eviction.md)
-- [A site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
+- [Open: a site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
 - [A round may not end if every site's link is too thin](open-thin-links-stall-a-round.md)
-- [Two diverged banks of ten set the running statistics](open-two-diverged-banks-set-the-statistics.md)
 - [Unexplained observations](open-unexplained-observations.md)
-- [With few banks, a node that no bank reaches may raise no alarm](open-unreachable-node-with-few-banks.md)
-- [An export passes without its signature](open-unsigned-export-passes.md)
-- [One key holder decides too much, or too little, about a mask](open-wrong-mask.md)
+- [Open: with few banks, a node that no bank reaches may raise no alarm](open-unreachable-node-with-few-banks.md)
+- [Open: one key holder decides too much, or too little, about a mask](open-wrong-mask.md)
 - [A hacked holder could spend an honest ingest node's budget](padding-spends-honest-budget.md)
 - [The ranks of one bank ended each other's upload](ranks-preempt-each-others-upload.md)
-- [Faults of an eviction after several lost disks](restart-after-lost-disks.md)
 - [Restored machine votes before its peers answer](restored-machine-votes-before-its-peers-answer.md)
-- [`Model.save` changed a module that was loaded from its file](save-rewrites-a-mapped-file.md)
-- [The guide's training loop crashed a bank under FSDP2 or DDP](sharded-ranks-stop-at-different-steps.md)
 - [With sizes, the sum of ten banks nearly was one update](sizes-expose-the-largest-of-ten-banks.md)
 - [An unquoted comma made `set-sizes` sign a wrong size](sizes-with-unquoted-commas.md)
-- [Starting node needs a majority](starting-node-needs-a-majority.md)
+- [A module of an earlier round undid the later ones](stale-module-undoes-later-rounds.md)
 - [`status` took the answer of an evicted or lagging coordinator](status-from-a-stale-coordinator.md)
 - [With half of the coordinators lost, the survivors gave out no model](survivors-gave-out-no-model.md)
-- [A suspension counted as proving time](suspension-counts-as-proving-time.md)
 - [Timers run during outages](timers-run-during-outages.md)
-- [A coordinator that could not use its order record counted as a signer](unwritable-order-record-counts-as-signer.md)
+- [Two diverged banks of ten set the running statistics](two-diverged-banks-set-the-statistics.md)
 - [An upgrade cannot judge what a liar has logged before it](upgrade-trusts-the-log-of-a-liar.md)
 - [A bank that only waited for upload memory paused the body window](waiting-bank-pauses-body-window.md)
 - [One bank with a wrong mean held the running mean far off](wrong-mean-holds-the-running-mean.md)
 
 ## Fixed
 
+- [An abort waited for a missing signer](abort-waits-for-a-missing-signer.md)
 - [An aborted round has no certificate yet](aborted-round-has-no-certificate-yet.md)
 - [A round that an eviction aborted at its opening had no announcement](aborted-round-without-announcement.md)
 - [PEFT adapters with trained biases were refused](adapter-with-trained-biases-refused.md)
+- [An adapter with a name was refused, and a 16-bit client could be missed](adapters-and-16-bit-clients-unrecognized.md)
 - [An added operator could not finish an eviction](added-operator-cannot-evict.md)
 - [The age of an alarm froze when its node stopped](alarm-age-freezes.md)
 - [Any coordinator could cancel the leader's folds](any-coordinator-cancels-folds.md)
 - [An applied `configure` was reported as refused](applied-order-reported-as-refused.md)
 - [One bank held every round open for 10 minutes](bank-fakes-upload-backlog.md)
+- [The running statistics of a PEFT base drifted from the published model](base-statistics-drift-under-an-adapter.md)
 - [Behind a congested link, a node dropped every upload as too slow](block-timeout-drops-every-upload.md)
 - [Bodies fill the disk of the log](bodies-fill-the-disk-of-the-log.md)
 - [A cancelled replacement and an eviction stopped the cluster for good](cancelled-replacement-stops-the-cluster.md)
@@ -85,11 +68,14 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A certificate without a pinned key could read the cluster, stop its rounds or lead it](certificate-alone-reads-and-stalls.md)
 - [A page of certificates could exceed its size limit](certificate-page-exceeds-its-limit.md)
 - [Checker excuses faults of the service](checker-excuses-faults-of-the-service.md)
+- [A model was listed beside its predecessor's metric](checkpoint-shows-its-predecessors-metric.md)
 - [The index of a checkpoint's variant was refused](checkpoint-variant-refused.md)
 - [A clock that passed the expiry of the authority cut a node off until its restart](clock-jump-removes-the-authority.md)
+- [Two processes shared an identity unnoticed](cloned-node-raises-no-alarm.md)
 - [`coordinate_bound` or `scale` left a tenth of an update that was inside both bounds](coarse-steps-shrink-updates.md)
 - [`model get` and `submit` ignored the `bank.toml` that `doctor` approved](command-line-ignores-bank-toml.md)
 - [The compact step separated equal tensors](compact-step-separates-equal-tensors.md)
+- [The default step withheld the coefficient of a raw feature](compact-step-withholds-a-small-weight.md)
 - [A concurrent submit hides the receipt](concurrent-submit-hides-receipt.md)
 - [`configure` changed the optimizer or the rules without saying so](configure-changed-the-rules-silently.md)
 - [Congestion moves uploads endlessly](congestion-moves-uploads-endlessly.md)
@@ -101,6 +87,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A cut leader with a failing disk keeps leading](cut-leader-with-a-failing-disk.md)
 - [Cut link between followers](cut-link-between-followers.md)
 - [A cut-off or evicted coordinator held banks' polls for 30 s](cut-off-coordinator-holds-polls.md)
+- [Python aborted at its exit while a daemon thread was in `submit`](daemon-thread-aborts-the-exit.md)
 - [A replacement completed with a newcomer that had died](dead-newcomer-takes-a-seat.md)
 - [Deadline seen too late](deadline-seen-too-late.md)
 - [A coordinator whose data directory was deleted kept voting](deleted-log-takes-writes.md)
@@ -123,10 +110,14 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [An export from survivors lacked a revocation that the order records had](export-ignores-order-record.md)
 - [An export kept a replaced initial model, and failed its verification](export-keeps-replaced-initial-model.md)
 - [An export omitted a model that an operator had loaded](export-omitted-loaded-models.md)
+- [A repeated export said nothing of the rounds that it had missed](export-skips-expired-rounds.md)
 - [`disk_replaced` for every new coordinator, and `unreachable_from_banks` for a dead node](false-alarms-for-new-and-dead-nodes.md)
 - [Faults that no test injected](faults-that-no-test-injected.md)
+- [A `FlaxLayer` published a negative variance](flax-layer-publishes-negative-variance.md)
 - [Running statistics in a list of Flax leaves were trained](flax-statistics-become-weights.md)
+- [The scale of a Keras float8 layer was published as 0](float8-scale-is-published-as-zero.md)
 - [Flower's `LocalDpMod` ended `run_client`](flower-local-noise-ends-client.md)
+- [A Flower app with `secaggplus_mod` skipped every round](flower-mods-skip-every-round.md)
 - [A fold outlasts its round](fold-outlasts-its-round.md)
 - [Folds fail while bodies exist](folds-fail-while-bodies-exist.md)
 - [Folds forgotten at restart](folds-forgotten-at-restart.md)
@@ -141,11 +132,14 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [After an eviction, running ingest nodes missed revocations](ingest-nodes-miss-revocations.md)
 - [`identity install` copied a private key into a public file](install-exposes-a-private-key.md)
 - [`setup install` silently skipped the format](install-skips-the-format.md)
+- [An intact file stayed set aside after a wrong read](intact-file-stays-set-aside.md)
+- [An intermediate authority expired unannounced](intermediate-expires-unannounced.md)
 - [An interrupted export made the previous one invalid](interrupted-export-damaged-the-previous.md)
 - [`keep_statistics` survived `operator load-model` on three paths](kept-statistics-outlast-a-replacement.md)
 - [A frozen Keras variable became a running statistic](keras-frozen-variable-is-averaged.md)
 - [Keras kept an old `Normalization` layer after `load_into`](keras-normalization-stays-stale.md)
 - [`skip` paired the wrong layers of a Keras model](keras-skip-pairs-wrong-layers.md)
+- [A Keras variable that is neither trained nor a statistic kept its initial value](keras-state-keeps-initial-value.md)
 - [`late` became `absent` once its recorders lost their disks](late-outcome-lost-with-its-recorders.md)
 - [After a lost submission, a bank was told `late` for an update in the model, and sent it again](late-repetition-hides-receipt.md)
 - [Seven leads on what one client can do to a node](leads-on-guards.md)
@@ -153,17 +147,23 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A silent member delayed its own replacement by one timeout per lost blob](lost-blobs-delay-a-join.md)
 - [Commands of the manual failed after a restore](manual-fails-after-a-restore.md)
 - [Masked updates outlived their round after a disk fault](masked-updates-outlive-a-disk-fault.md)
+- [A metric that is no number ended the guide's loop](metric-raises-type-error.md)
+- [Metrics differed from their definitions](metrics-differed-from-their-definitions.md)
 - [One node's mismatch kept an upload from resuming](mismatch-disables-resumption.md)
+- [A retained proof that every node had misread once was deleted](misread-proof-is-deleted.md)
 - [`load_into` accepted a module that lacked frozen layers](missing-frozen-layer-is-ignored.md)
 - [A `skip` that matched nothing was ignored](misspelt-skip-is-ignored.md)
 - [Tensors of a module were left out of the model, or got the wrong role](module-state-is-left-out.md)
 - [Idle connections to the monitoring port used up a node's files](monitor-connections-use-all-files.md)
 - [A column that all banks began to fill ruined the model](new-column-ruins-the-model.md)
 - [A member with a new disk admitted an evicted coordinator](new-disk-admits-an-evicted-coordinator.md)
+- [A new leader listed nodes as down, and an outage was charged to a bank](new-leader-lists-nodes-as-down.md)
 - [A coordinator with an old or empty data directory and a full disk exited at each start](new-log-on-a-full-disk.md)
+- [A bank that started at an evicted coordinator stayed there](new-session-at-evicted-coordinator.md)
 - [A coordinator that started without a majority never raised `no_leader`](no-alarm-after-a-start-without-majority.md)
 - [No successor with one member down](no-successor-with-one-member-down.md)
 - [A request for an expired blob timed out while a node was down](not-found-was-never-final.md)
+- [A volume that had missed an eviction was not read, even as the only copy](old-volume-was-not-read.md)
 - [One bank's three headers counted as a shared outage](one-bank-counts-as-three.md)
 - [One bank with 30% of the weight set the running statistics](one-heavy-bank-sets-the-statistics.md)
 - [`operator log` omitted refusals, and showed a failed abort as done](operator-log-was-not-true.md)
@@ -172,6 +172,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [`enroll`, `register`, `rotate-key` and `add-operator` accepted invalid certificates](orders-accept-invalid-certificates.md)
 - [An outage of a shared link moves uploads](outage-of-a-shared-link-moves-uploads.md)
 - [`--output` replaced a symbolic link, and the mode of a file](output-replaces-a-link.md)
+- [With cut links and a member down, no leader was elected](partial-links-elect-no-leader.md)
 - [`participant_floor` defaulted to 2, for good](participant-floor-defaults-to-two.md)
 - [Two impaired coordinators cost a bank its round](partition-and-thin-link-refuse-a-bank.md)
 - [A replaced coordinator that missed its replacement never exited](paused-leaver-never-exits.md)
@@ -183,6 +184,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Raising `class_floor` made every export invalid](raised-class-floor-invalidates-exports.md)
 - [A rare feature lost its variance if its owner skipped rounds](rare-feature-decays-without-its-owner.md)
 - [A read error deleted a saved submission](read-error-deletes-submission.md)
+- [One failed read discarded a body](read-error-discards-a-body.md)
 - [Readers of stored models each loaded a copy](readers-load-copies-of-models.md)
 - [Two of four coordinators were "ready" after an eviction](ready-without-a-majority-of-seats.md)
 - [Receipt before fold](receipt-before-fold.md)
@@ -205,6 +207,9 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A replay from a smaller committee was `malformed`](replay-refused-as-malformed.md)
 - [A replayed tick counts as recent](replayed-tick-counts-as-recent.md)
 - [An honest bank was refused after every operator's abort](resend-refused-after-unsealed-abort.md)
+- [Faults of an eviction after several lost disks](restart-after-lost-disks.md)
+- [A logged fold could count as abandoned](restart-deletes-a-logged-fold.md)
+- [A bank that restarted just before the deadline was late if its first coordinators were silent](restart-just-before-the-deadline.md)
 - [A restarted bank was not told that its receipt was void](restarted-bank-misses-an-abort.md)
 - [A node that restarted at once made its banks upload from the start](restarted-node-discards-uploads.md)
 - [A restore dropped a model that awaited the end of a round](restore-drops-ordered-model.md)
@@ -212,6 +217,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Restored machine after peer restart](restored-machine-after-peer-restart.md)
 - [Retained proofs take the reserve](retained-proofs-take-the-reserve.md)
 - [Planned replacements lost retained proofs](retained-proofs-were-never-copied-again.md)
+- [A returning coordinator could fill its own disk](returning-coordinator-fills-its-disk.md)
 - [A revocation could be refused, and a rotation left the old key's submission](revocation-refused-or-incomplete.md)
 - [A revoked bank that had ever submitted never got `revoked_bank`](revoked-bank-gets-no-reason.md)
 - [A revoked bank got the next model through calls that were waiting](revoked-bank-reads-through-waiting-calls.md)
@@ -224,14 +230,18 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [After an eviction, `operator roster` said "from round 0"](roster-names-round-zero.md)
 - [Round trip minimum outlives its path](round-trip-minimum-outlives-its-path.md)
 - [The same weights with another metric were "another update"](same-weights-other-metrics.md)
+- [`Model.save` changed a module that was loaded from its file](save-rewrites-a-mapped-file.md)
 - [Loading a second module discarded the training of the first](second-module-discards-training.md)
 - [The second of two simultaneous rollbacks discarded a published round](second-rollback-discarded-a-round.md)
 - [A Flax bank with `skip` and a second dict could never submit](second-tree-blocks-submit.md)
+- [The guide's training loop crashed a bank under FSDP2 or DDP](sharded-ranks-stop-at-different-steps.md)
 - [Ranks under FSDP2 loaded each other's tensors](sharded-ranks-swap-tensors.md)
 - [A new leader did not await a shared outage](shared-outage-and-a-new-leader.md)
 - [Short outages make slow banks repeat their uploads](short-outages-repeat-uploads.md)
 - [A shorter checkpoint interval deleted most checkpoints](shorter-interval-deletes-checkpoints.md)
 - [A signal handler that called the package panicked](signal-handler-panics.md)
+- [A leader ignored a SIGTERM during an eviction](signal-lost-during-eviction.md)
+- [`ca sign` wrote unusable certificates](signed-certificates-were-unusable.md)
 - [Any bank got a signed refusal of another bank's accepted update](signed-refusal-for-another-bank.md)
 - [Silent bank refused after one second](silent-bank-refused-after-one-second.md)
 - [Simulate passes failures of the product](simulate-passes-failures-of-the-product.md)
@@ -243,6 +253,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A tensor in `skip` was submitted](skipped-tensor-is-submitted.md)
 - [Slow syncs made every coordinator accuse an honest leader of a fast clock](slow-commits-raise-fast-clock.md)
 - [Slow commits restart the body window](slow-commits-restart-the-body-window.md)
+- [A slow disk at a needed follower stopped the round](slow-disk-of-needed-follower.md)
 - [A slow process of a bank sent a second commitment](slow-process-commits-twice.md)
 - [Slow uploads held all upload memory, and an honest bank was refused](slow-uploads-hold-all-memory.md)
 - [Small false statements of the live page](small-false-statements-of-the-page.md)
@@ -251,13 +262,16 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A snapshot on a full disk ends the coordinator](snapshot-on-a-full-disk.md)
 - [Stacked layers drew the same dropout masks in every round](stacked-layers-repeat-dropout-masks.md)
 - [Stalled handshakes delayed every bank's connection by 2 s or more](stalled-handshakes-delay-banks.md)
+- [Starting node needs a majority](starting-node-needs-a-majority.md)
 - [After two of four disks were lost, `status` promised an election](status-after-lost-disks.md)
 - [Stuck follower counts as up](stuck-follower-counts-as-up.md)
 - [Stuck node holds upload](stuck-node-holds-upload.md)
 - [`operator evict` printed "done" although another eviction had superseded it](superseded-eviction-reports-done.md)
 - [The members of an eviction that cannot complete gave out no model](suspended-survivors-gave-out-nothing.md)
+- [A suspension counted as proving time](suspension-counts-as-proving-time.md)
 - [A suspended bank blamed a healthy coordinator](suspension-ends-loop.md)
 - [A default `Trainer` was refused in every round after a rollback](trainer-repeats-its-update.md)
+- [A Flower client's training score was certified as its evaluation](training-score-replaces-failed-evaluation.md)
 - [A checkpoint of Transformers could not be loaded into the class that wrote it](transformers-checkpoint-not-loadable.md)
 - [A nested dict lost its excluded running statistics](tree-loses-excluded-statistics.md)
 - [A nested dict never got the published statistics, or lost its counters in every round](tree-never-loads-statistics.md)
@@ -272,7 +286,9 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [One unreadable body of an ended round kept its node from taking uploads](unreadable-body-drains-its-node.md)
 - [Nodes whose disks failed only reads kept taking bodies](unreadable-disks-stay-in-the-ring.md)
 - [An ingest certificate alone paused the body window](unregistered-node-pauses-body-window.md)
+- [An export passed without its signature](unsigned-export-passes.md)
 - [Unusable verifiers](unusable-verifiers.md)
+- [A coordinator that could not use its order record counted as a signer](unwritable-order-record-counts-as-signer.md)
 - [An ingest node that was upgraded before the leader denied every bank](upgraded-ingest-node-denies-banks.md)
 - [Upload stays on a black hole](upload-stays-on-a-black-hole.md)
 - [Without a report, a variance could fall to 1/256 in any round](variance-ratio-stays-in-warm-up.md)
