@@ -7,6 +7,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 
 - [Banks that reach no coordinator](banks-that-reach-no-coordinator.md)
 - [The clones of a tied tensor counted twice in the norm](clones-count-twice.md)
+- [The default step withheld the coefficient of a raw feature](compact-step-withholds-a-small-weight.md)
 - [Congested links refuse banks](congested-links-refuse-banks.md)
 - [An earlier committee's majority verified a receipt or an abort](earlier-committee-accepts-minority.md)
 - [An eviction counted empty disks as witnesses, and dropped a confirmed order](eviction-counts-empty-disks.md)
@@ -27,7 +28,6 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [A proof does not show that training ran](open-no-proof-of-training.md)
 - [Behind a proxy, an early outage can cost a slow bank its round](open-proxy-repeats-an-upload.md)
 - [Open: a lying leader can apply a refused order](open-refused-order-is-applied.md)
-- [Open: a restored cluster repeats the warm-up, and so discards the momentum](open-restore-repeats-the-warm-up.md)
 - [An upload stays on a second slow path](open-second-slow-path.md)
 - [Open: a site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
 - [A round may not end if every site's link is too thin](open-thin-links-stall-a-round.md)
@@ -36,6 +36,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [Open: one key holder decides too much, or too little, about a mask](open-wrong-mask.md)
 - [A hacked holder could spend an honest ingest node's budget](padding-spends-honest-budget.md)
 - [The ranks of one bank ended each other's upload](ranks-preempt-each-others-upload.md)
+- [A restored cluster repeated the warm-up, and so discarded the momentum](restore-repeats-the-warm-up.md)
 - [Restored machine votes before its peers answer](restored-machine-votes-before-its-peers-answer.md)
 - [With sizes, the sum of ten banks nearly was one update](sizes-expose-the-largest-of-ten-banks.md)
 - [An unquoted comma made `set-sizes` sign a wrong size](sizes-with-unquoted-commas.md)
@@ -75,7 +76,6 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [`coordinate_bound` or `scale` left a tenth of an update that was inside both bounds](coarse-steps-shrink-updates.md)
 - [`model get` and `submit` ignored the `bank.toml` that `doctor` approved](command-line-ignores-bank-toml.md)
 - [The compact step separated equal tensors](compact-step-separates-equal-tensors.md)
-- [The default step withheld the coefficient of a raw feature](compact-step-withholds-a-small-weight.md)
 - [A concurrent submit hides the receipt](concurrent-submit-hides-receipt.md)
 - [`configure` changed the optimizer or the rules without saying so](configure-changed-the-rules-silently.md)
 - [Congestion moves uploads endlessly](congestion-moves-uploads-endlessly.md)
