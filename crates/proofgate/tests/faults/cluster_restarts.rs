@@ -279,8 +279,10 @@ async fn old_volumes_do_not_replace_the_absent_member_that_has_the_last_round() 
     mount_old_volumes(&cluster, &members);
     cluster.start_nodes(&members[..2]);
     let error = restart_cluster(&cluster).await.unwrap_err();
-    let expected = format!("{} did not answer", members[2]);
-    assert!(error.contains(&expected), "{error}");
+    // The signers' records name the last round only if they have moved past its certificate.
+    let expected = [round.number - 1, round.number]
+        .map(|number| format!("up to round {number}; {} did not answer", members[2]));
+    assert!(expected.iter().any(|it| error.contains(it)), "{error}");
     cluster.start_nodes(&members[2..]);
     restart_cluster(&cluster).await.unwrap();
     round.expect_receipts(&submissions).await;
