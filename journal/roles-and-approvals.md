@@ -35,7 +35,7 @@ The tests are in `proofgate-core/tests/scenarios/approvals*` (S) and `proofgate/
 | 3 | The threshold falls only with `t` sites | `SetApprovalThreshold` needs the higher of both values. The first head covers the founding threshold and sites, so no order verifies under an edited `consortium.toml` | S `orders_do_not_verify_*` |
 | 4 | An approval applies once | The index of a step is the number of orders in the chain with that proposal. The submitter's order id plays no part, so using up an id blocks nothing | S `steps_apply_once_*` |
 | 5 | A quorum always remains | The approval of a key that the operation demotes does not count, so `t` sites survive each order. Setting `t` needs `t + 1` sites | S `others_replace_*` |
-| 6 | One key cannot invalidate a proposal | A proposal depends on approved orders, on its approvers' own withdrawals and on time | S `steps_apply_once_*`, `proposal_ends_*` |
+| 6 | One key cannot invalidate a proposal, except one that registers a node (finding 4 below) | A proposal depends on approved orders, on its approvers' own withdrawals and on time | S `steps_apply_once_*`, `proposal_ends_*` |
 | 7 | One key cannot starve its revocation | See "The race for the head" | S `one_key_neither_*`, O `key_that_keeps_moving_*` |
 | 8 | One key cannot fill a queue | 16 proposals per key; a complete proposal is always admitted; files need no pool. 16 MiB of chain per key between approved orders | S `one_key_cannot_grow_*` |
 | 9 | One key cannot freeze or restart | `check_freeze` verifies the approvals. A restart's chain is replayed, and its signer must be that of the last `Evict`, who must be an approver | S `eviction_needs_*`, O `two_sites_evict_*` |
@@ -59,7 +59,7 @@ can cut the chain before the threshold was raised, pin its own keys for three si
 learning of a new admin, and that member refuses the eviction. So the member's own chain decides too exactly when the eviction drops an order on keys, the threshold or an earlier eviction, or a withdrawal by an approver of another site. One site
 can make none of those.
 
-An eviction needs one `Evict` order per attempt, so its step can repeat until any other order but `Pause` follows. After that its approvals restart nothing, also on an earlier chain, since the dropped `Evict` calls the own chain in.
+An eviction needs one `Evict` order per attempt, so its step can repeat until any other order but `Pause` follows. After that its approvals restart nothing, also on an earlier chain, since a member that has applied them always checks its own chain.
 
 ## Options that were rejected
 
@@ -109,4 +109,106 @@ The [threat model](../docs/threat-model.md#one-hacked-operator) lists what one s
 - Expiry rests on coordinators' clocks and on the submitter's stated time. `withdraw` is the mechanism that replays check.
 - A signer's order record yields to any chain with more evictions. After a raise from 1, the former sole admin and a hacked leader could thus refill one *empty* disk with a fork from before the raise. It takes a majority to sign anything.
 - Refused orders are recorded in the state without a quota, at 64 KiB each. They are in no chain, and an eviction drops them.
-- No one but its author has reviewed this design.
+
+## Independent review
+
+A model that wrote none of this code did the review; no person has. It read the code at `39d1b8ae`, and followed `docs/roles.md` with the command line of `fa33e033` on a loopback cluster of four sites with a threshold of 2.
+It wrote no client of its own and ran none of the project's tests, so what needs a modified client is marked "by reading". Paths are under `crates/`; `core` is `proofgate-core/src`, and `node` is `proofgate-node/src`.
+
+**Result.** For orders that go through the log, the requirement holds: no single key lowered the threshold or gave an admin's order, readers and auditors changed nothing, and two sites replaced a third's key.
+**It does not hold for restarts.** After any approved eviction, one admin can restart the cluster alone and drop later approved orders (findings 1 and 2).
+
+### The claims
+
+| # | Verdict | Evidence |
+|---|---|---|
+| 1 | Holds | One admin was refused `revoke`, `set-threshold`, `add-operator`, `evict`, and `drain` and `register` at another site. A second signature of the same admin, or of an operator or an auditor, did not count |
+| 2 | Holds, by reading | All three log commands reach `check_order` (`core/state/operate.rs:67`). `Upgrade` is refused once there is a charter, by the state machine and by the replay. Snapshots replay the chain and must extend the member's own |
+| 3 | Holds | `set-threshold 1` failed alone and passed with two sites; so did the raise by proposal. The founding head was only read |
+| 4 | Holds, except for `Evict` | A second `apply` of a revocation added no order. One approval of an eviction restarted the cluster three times, and once more after later orders (finding 1) |
+| 5 | Holds | An admin's approval of its own revocation did not count, and a revoked admin's stopped counting. `set-threshold 4` with four sites was refused. A key was revoked and replaced as documented |
+| 6 | **Does not hold** | One `register` by an operator makes an approved proposal fail (finding 4). Keys, the threshold and revocations are not affected |
+| 7 | Holds, by reading | `refuse_unauthorized` asks the pool first. The race was not run |
+| 8 | Holds for the pool, not for the chain, by reading | Finding 6 |
+| 9 | **Does not hold** | Findings 1 and 2. Without any approved eviction it holds: an admin, an operator, an auditor and a reader were each refused |
+| 10 | Holds for keys and the threshold only | A member refused a restart that dropped an operator's revocation, and accepted one that dropped a bank's (finding 1). An approval that was never used can drop both (finding 2) |
+| 11 | Holds for `abort`, by reading | `may_abort_sealed` is right. An eviction also aborts a sealed round, and only the client waits for that round, so finding 1 bypasses the claim |
+| 12 | Holds where tried | About ten commands under each of the four roles, and the table in `node/coordinator/access.rs` by reading. Finding 7 is an RPC whose role is too low |
+
+### Findings
+
+**1. High: the approvals of a completed eviction restart the cluster again, and drop later approved orders.** `core/eviction/responder.rs:129-145`. Reproduced.
+
+"Evictions drop orders" says that the dropped `Evict` makes the member check its own chain. But the attacker need not drop it. It presents the chain *up to and including* that `Evict`, and appends another. In that chain
+`has_completed_eviction` is false. The dropped orders, such as `Revoke` of a bank, `RotateKey`, `Configure`, `Enroll` and `Resume`, are not `is_relevant`, so the own chain is never checked. The test presents the chains from before the
+eviction and from after the next order, but not the one between them.
+
+- Steps: two sites approve and run `evict coordinator-98 --non-member`. Copy the coordinators' directories. Two sites approve `revoke bank-4` and a `configure`; save coordinator 3's directory. Start the copies, where one admin runs `apply`
+  with the old file. Then start the saved coordinator 3. The copies only stand in for a client that builds the restart itself.
+- Result: coordinator 3, which held both orders, followed the restart through `check_restart`. Bank 4 was enrolled again, and `retained_rounds` was back from 50 to 5. `operator log` showed neither order, and `audit verify-export` passed.
+  In a control run, in which the member also held an operator's revocation, it refused.
+- By reading: the attacker can be any admin of that time who is not revoked, since the approvals are in the chain and it can add its own signature. No expiry applies (finding 2). Only a later order on operators' keys, the threshold or an eviction ends the exposure.
+- Fix: in `check_dropped_orders`, refuse whenever the member's *own* chain has completed this proposal's eviction, whatever is dropped. The evicted site cannot cause that, since it is revoked from the `Evict` on. Add the intermediate chain to the test.
+- Related, and reproduced: until an order other than `Pause` follows, one approver can repeat the restart at will, and a running cluster needs no such order. Have the eviction's command end with one.
+
+**2. High: the approval of an eviction never expires.** `node/coordinator/eviction.rs:408-430`, `core/eviction/responder.rs:170`. By reading.
+
+Only `Freeze` compares the expiry with a clock. `InstallRestart` needs no earlier freeze, and its replay uses the time that the signer states. Scenario: during an outage an admin proposes `evict coordinator-4`, and the site comes back.
+After 7 days `pending` no longer lists the proposal, and `withdraw ID` no longer finds it. Months later a hacked admin of another site, who kept a copy, adds its signature and sends a restart with a backdated order. No leader is involved.
+Site 4 is evicted. The member's own chain authorizes that, so every order since the proposal can be dropped, also those on other operators' keys and the threshold.
+
+Fix: a restart that an operator sends needs a member that has frozen for that epoch, or an approval that has not expired by the member's clock. One that a peer offers needs the same, or a second peer, as `needs_restart` already asks for an unknown signer.
+
+**3. Medium: the proposer chooses the expiry and the count of approved orders, and `approve` does not bound them.** `core/state/authority.rs:412`, `proofgate/src/operator/proposals.rs:96-127`. Reproduced, by editing one byte of a file and signing it again.
+
+- A proposal "valid until 2103" was approved online and applied, although the docs say 7 days.
+- A count that is one too high is refused online, but signed with `--offline`. That `configure` then undid a later approved one (50 to 5), while its unedited copy was refused as superseded.
+- An eviction with the count 0 is refused online, but was signed with `--offline` and ran. Its runner may then drop every approved order of the cluster's history.
+
+Both values are printed, but an offline admin has nothing to compare the count with. Fix: `sign_proposal` refuses an expiry beyond now plus `PROPOSAL_LIFETIME` and a tolerance. `--offline` requires the expected count as an option, from the admin's own site.
+
+**4. Medium: one operator can block approved registrations and new coordinators.** `core/state/authority.rs:113-121`, `core/state/registration.rs:21-33`. Reproduced.
+
+`Register` needs no proof that the site holds the key. While `add-coordinator` was pending, an operator of site 3 registered the newcomer's public key as `verifier-11`; the approved order then failed with "key … is in use or revoked".
+The test had the authority issue that certificate, since the command checks it. The coordinators see no certificate, so a modified client needs none. `pending` shows every key, so this can be repeated until the operator is revoked, and the key stays unusable afterwards.
+Likewise, site 3 registered `verifier-6` first, and site 1's approved registration failed. The threat model admits the taking of ids, but also says that such orders "invalidate no proposal".
+
+Fix: let an approved registration or succession take a key or an id from an ingest node or a verifier that was registered without approvals. At the least, correct claim 6 and the threat model, and say to revoke the key first.
+
+**5. Medium: one operator undoes an approved `drain`.** `core/state/authority.rs:112`. Reproduced.
+
+Two sites drained `coordinator-3` and `verifier-5`; an operator of site 3 undrained both alone. The others thus cannot keep work from a suspect site short of a permanent revocation. Fix: `Undrain` needs admins if the node's latest `Drain` carries approvals.
+
+**6. Low: the quota does not bound the chain.** `core/state/order.rs:217`. By reading.
+
+Every approved step resets it, and the chain is never shortened. One key can add 16 MiB after each, and reaches the 1 GiB limit of `Freeze` and `InstallRestart` after 64 approved orders; a site with several keys sooner. No eviction is then possible.
+Each `ListProposals` replays that chain. Fix: an alarm on the length of the chain, and a total per key that only a `SetOperator` for that key resets.
+
+**7. Low: any admin sets the seal limit.** `node/coordinator/eviction.rs:314-325`. By reading.
+
+`LimitSeals` needs no approvals, and the last call wins. One admin can keep rounds from sealing with no entry in `operator log`, and the site under eviction can raise the limit that the eviction has set. Fix: carry the approvals, and check them as `Freeze` does.
+
+**8. Low: documents and messages.** Reproduced, except the first.
+
+- "Evicting a site revokes its keys" is false for readers and auditors without `--site`, as in the guide's own example (`core/state/order_effects.rs:55`). The evicted organization keeps reading models and outcomes. Recommend `--site` for them.
+- `withdraw ID` fails for a proposal that went through a file; `withdraw FILE` works, but is not documented. An admin who no longer has the file cannot withdraw. Print and accept the full digest.
+- `evict` under a pinned reader, auditor or operator says "the key … is not pinned". `approve --offline` under an auditor's key says "approved".
+- `approve --model` and `apply --model` ignored the option, so no model could be loaded under a threshold of 2. `f7e5bb05` addresses that; the review did not run it, and started its cluster under a threshold of 1.
+
+### Not examined
+
+Upgraded clusters, keys in a token, `restore` and `audit verify` of a published round were not run. By reading, the audit and the export replay the chain through the same check, and a restore is an ordinary proposal. None of them can notice that a restart has dropped an order.
+
+### Answers
+
+The reviewer has not seen these changes. Its reproductions were not run again; the tests below cover the same cases.
+
+| # | What was done | Test |
+|---|---|---|
+| 1 | Fixed. A member whose own chain has any step of the proposal checks the eviction against that chain. I had reasoned only about chains that lack the `Evict`. The command also ends with a withdrawal, which closes the proposal | S `eviction_needs_*`, with the intermediate chain; O `two_sites_evict_*` |
+| 2 | Fixed. A restart needs approvals that have not expired by the member's clock, unless the member has recorded it or two peers offer it. A freeze is no exception: an attempt that failed for the same epoch would admit an expired approval of another eviction. The path through two peers has no test | S `backdated_restart_*` |
+| 3 | Fixed. `sign_proposal` refuses an expiry beyond 7 days and an hour. `--offline` requires `--approved-orders`, and both modes run one check of the count | O `two_sites_approve_*` |
+| 4 | Open; claim 6 and the docs are corrected. Taking a key or an id away from a node would end the rule that a registered key never changes, on which stored evidence rests. A signature of the node's key in `Register` would prevent the taking of keys, and needs a new operation | |
+| 5 | Fixed. The latest *approved* order on the node decides; otherwise the site would drain it again itself, and then undrain it | S `site_cannot_end_*` |
+| 6, 7 | Open, and in the threat model. The proposed fixes look right; there was no time for them | |
+| 8 | The docs recommend `--site`, and describe `withdraw FILE`. Withdrawing by a digest alone, and the two messages, are open | |

@@ -8,7 +8,7 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     CoordinatorId, Digest, OperatorRole,
-    state::{AuthorityError, ClusterState, Operation, SignedProposal},
+    state::{AuthorityError, ClusterState, Operation, PROPOSAL_LIFETIME, SignedProposal},
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
@@ -25,6 +25,9 @@ use crate::Error;
 const MIN_RESPONSE_COUNT: usize = 2;
 /// How long the other coordinators are awaited once [`MIN_RESPONSE_COUNT`] have answered.
 const RESPONSE_GRACE_PERIOD: Duration = Duration::from_secs(2);
+
+/// How far the proposer's clock may be ahead of an approver's.
+const CLOCK_TOLERANCE: Duration = Duration::from_secs(3_600);
 
 /// The open proposals, and the orders against which they are checked.
 pub struct Proposals {
@@ -113,6 +116,13 @@ impl Operator {
         let statement = proposal.approvals.proposal.clone();
         if !proposal.is_consistent() || statement.cluster_id != self.0.0.consortium.cluster_id {
             return Err(AuthorityError::InvalidProposal.into());
+        }
+        let latest_expiry = get_unix_time_s() + (PROPOSAL_LIFETIME + CLOCK_TOLERANCE).as_secs();
+        if statement.expiry_unix_s > latest_expiry {
+            return Err(Error::OperationRefused(format!(
+                "the proposal's expiry_unix_s is {}; expected at most {latest_expiry}, which is 7 days from now",
+                statement.expiry_unix_s
+            )));
         }
         proposal.add_approval(self.sign_statement(statement)?);
         Ok(())

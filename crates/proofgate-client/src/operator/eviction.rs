@@ -1,6 +1,6 @@
 //! Runs the eviction's state machine against the remaining coordinators. No step goes through the leader.
 
-use std::future::pending;
+use std::{future::pending, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 pub use proofgate_core::eviction::EvictionOptions;
@@ -21,6 +21,9 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::{Operator, get_unix_time_s};
 use crate::{Error, storage};
+
+/// How long a completed eviction waits for the order that closes its proposal.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Operator {
     /// Revokes `evicted` and its site, whatever it does, and restarts the cluster without it. The
@@ -62,7 +65,10 @@ impl Operator {
         options: EvictionOptions,
         proposal: Option<SignedProposal>,
     ) -> Result<Option<Certificate>, Error> {
-        let identity = self.0.get_identity();
+        let (identity, proposal_id) = (
+            self.0.get_identity(),
+            proposal.as_ref().map(SignedProposal::compute_id),
+        );
         let keys = DriverKeys {
             operator: identity.get_principal(),
             signing_key: Box::new(identity.get_signer()),
@@ -94,6 +100,18 @@ impl Operator {
                         tracing::warn!(
                             "the receipts and the audit data of round {round} are dropped"
                         );
+                    }
+                    // Until an order follows, the same approvals could restart the cluster again.
+                    if let Some(id) = proposal_id {
+                        let closing = self.send_order(Operation::WithdrawApproval(id));
+                        if !matches!(
+                            tokio::time::timeout(CLOSING_TIMEOUT, closing).await,
+                            Ok(Ok(()))
+                        ) {
+                            tracing::warn!(
+                                "the proposal is not closed; once the cluster has a leader, give any order but `pause`"
+                            );
+                        }
                     }
                     return Ok(certificate);
                 }

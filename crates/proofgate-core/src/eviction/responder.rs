@@ -115,7 +115,7 @@ impl Responder<'_> {
 
     /// An eviction may drop orders of this coordinator, since a lying leader can fork the chain. But `signer` must not
     /// gain its authority that way, as by a chain that ends before the threshold was raised. So if the chain of `next`
-    /// drops an order that bears on the eviction, this coordinator's own chain must authorize it too.
+    /// drops an order that bears on the eviction, or if its approvals were used before, this coordinator's own chain must authorize it too.
     fn check_dropped_orders(
         &self,
         next: &ClusterState,
@@ -140,7 +140,12 @@ impl Responder<'_> {
             }
             _ => false,
         };
-        if !own.iter().skip(kept_count).any(is_relevant) {
+        // Only the own chain shows that the cluster has gone on since these approvals were used.
+        let is_used = approvals.is_some_and(|it| {
+            own.iter()
+                .any(|order| order.statement.is_step_of(&it.proposal))
+        });
+        if !is_used && !own.iter().skip(kept_count).any(is_relevant) {
             return Ok(());
         }
         (OrderedState::replay(self.consortium, &next.committees, own)?.get_authority())
@@ -186,6 +191,28 @@ impl Responder<'_> {
             self.check_dropped_orders(&next, order.signer, evicted, approvals)?;
         }
         Ok(true)
+    }
+
+    /// Checks that the approvals of `restart` have not expired at `unix_time_s`, since its signer chooses the time in its
+    /// orders. A restart that this coordinator has recorded does not expire, and neither does one that two peers offer,
+    /// for which the caller skips this check: an honest coordinator has installed it in time.
+    pub fn check_restart_expiry(
+        &self,
+        restart: &Restart,
+        unix_time_s: u64,
+    ) -> Result<(), StateError> {
+        let chain = ClusterState::decode(restart.state.clone())?.operator_chain;
+        if let Some((_, order)) = chain.find_last_eviction()
+            && let Some(approvals) = &order.statement.approvals
+            && self
+                .get_orders()
+                .iter()
+                .all(|own| own.signature != order.signature)
+        {
+            (approvals.check_expiry(unix_time_s))
+                .map_err(|cause| Violation::Unauthorized(order.signer, cause))?;
+        }
+        Ok(())
     }
 
     /// Returns whether the signer of `order` is revoked. A new disk still needs the restart of an eviction that its

@@ -109,6 +109,7 @@ impl<'a> Authority<'a> {
             Pause | Resume { .. } | Abort { .. } | RecordRefusal { .. } | WithdrawApproval(_) => {
                 Requirement::Operator
             }
+            Undrain(node) if self.is_drained_by_admins(*node) => Requirement::Admins,
             Drain(node) | Undrain(node) => require_site(self.find_fixed_site(*node)),
             Register(nodes) => {
                 let site = nodes.first().map(|(_, entry)| entry.site);
@@ -140,6 +141,16 @@ impl<'a> Authority<'a> {
             | SetApprovalThreshold(_) => Requirement::Admins,
             Upgrade(_) => Requirement::Charter,
         }
+    }
+
+    /// Returns whether the latest approved order on the drain of `node` has drained it.
+    fn is_drained_by_admins(&self, node: Principal) -> bool {
+        let orders = self.chain.list_approved_orders();
+        orders.fold(false, |is_drained, order| match order.operation {
+            Operation::Drain(drained) if drained == node => true,
+            Operation::Undrain(undrained) if undrained == node => false,
+            _ => is_drained,
+        })
     }
 
     /// Returns the site of `node`, if every replay finds the same. In a cluster that was founded in version 1, that

@@ -504,3 +504,17 @@ fn one_key_neither_fills_the_pool_nor_moves_the_head_under_its_revocation() {
     let later = cluster.propose(&[create_enrollment([1])], &[2]);
     assert_eq!(add(&cluster, 2, &later), Ok(vec![]));
 }
+
+#[test]
+fn site_cannot_end_an_approved_drain_alone() {
+    let mut cluster = Cluster::new(create_shared_consortium());
+    let [drain, undrain] =
+        [Operation::Drain, Operation::Undrain].map(|it| it(CoordinatorId(3).into()));
+    cluster.order_approved(&[1, 2], &drain).unwrap();
+    cluster.order_alone(3, &drain).unwrap();
+    assert_eq!(cluster.order_alone(3, &undrain), ONE_OF_TWO);
+    cluster.order_approved(&[3, 2], &undrain).unwrap();
+    for operation in [drain, undrain] {
+        cluster.order_alone(3, &operation).unwrap();
+    }
+}

@@ -413,17 +413,27 @@ impl Evictor {
         if (self.restart.as_ref()).is_some_and(|installed| installed.order == restart.order) {
             return Ok(());
         }
-        self.install_restart(restart).await?;
+        self.install_restart(restart, false).await?;
         let message = "another eviction has superseded this one; run the command again";
         Err(Status::failed_precondition(message))
     }
 
-    /// Returns only if this coordinator has no use for `restart`, or refuses it.
-    async fn install_restart(self: Arc<Self>, restart: Restart) -> Result<(), Status> {
+    /// Returns only if this coordinator has no use for `restart`, or refuses it. `is_witnessed` means that two peers offer it.
+    async fn install_restart(
+        self: Arc<Self>,
+        restart: Restart,
+        is_witnessed: bool,
+    ) -> Result<(), Status> {
         let install = async move {
             let _exclusive = self.transition.lock().await;
             let store = move |responder: &Responder, node: &Node| {
-                let is_due = responder.check_restart(&restart).map_err(|error| {
+                let checked = responder.check_restart(&restart).and_then(|is_due| {
+                    if is_due && !is_witnessed {
+                        responder.check_restart_expiry(&restart, get_unix_time_s())?;
+                    }
+                    Ok(is_due)
+                });
+                let is_due = checked.map_err(|error| {
                     Status::invalid_argument(format!("the restart is invalid: {error}"))
                 })?;
                 let stored = is_due.then(|| store_restart(node, &restart));
@@ -468,11 +478,15 @@ impl Evictor {
                     continue;
                 };
                 let (offered, other_orders) = (order.clone(), orders.clone());
+                let is_witnessed = orders.contains(&order);
                 orders.push(order.clone());
                 let check =
                     self.run_responder(move |it, _| it.needs_restart(&offered, &other_orders));
                 if check.await
-                    && let Err(status) = self.clone().download_restart(&peer, epoch, &order).await
+                    && let Err(status) = self
+                        .clone()
+                        .download_restart(&peer, epoch, &order, is_witnessed)
+                        .await
                 {
                     let (peer, cause) = (peer.principal, status.message());
                     tracing::warn!(%peer, cause, "cannot follow a restart");
@@ -488,11 +502,12 @@ impl Evictor {
         peer: &Endpoint,
         known_epoch: u32,
         order: &Signed<RestartOrder>,
+        is_witnessed: bool,
     ) -> Result<(), Status> {
         let call = (self.node.client).call(peer, GetRestart(known_epoch), DOWNLOAD_TIMEOUT);
         let restart = call.await?.filter(|restart| restart.order == *order);
         let restart = restart.ok_or_else(|| to_retry("the restart differs from its order"))?;
-        self.install_restart(restart).await
+        self.install_restart(restart, is_witnessed).await
     }
 
     /// Replaces the process with itself, which ends every task and connection of the old Raft group.

@@ -73,6 +73,7 @@ pub async fn print_keys(operator: &Operator, json: bool) -> anyhow::Result<()> {
         &state.operator_chain,
         state.operator_chain.get_approval_threshold(),
     );
+    let approved_count = chain.list_approved_orders().count();
     let mut keys = (chain.list_operators())
         .filter_map(|(id, key)| Some((id, key, chain.get_grant(id)?, state.roster.is_revoked(id))));
     if json {
@@ -86,9 +87,13 @@ pub async fn print_keys(operator: &Operator, json: bool) -> anyhow::Result<()> {
                 "is_revoked": is_revoked,
             })
         }));
-        return print_json(&serde_json::json!({ "approval_threshold": threshold, "keys": keys }));
+        return print_json(
+            &serde_json::json!({ "approval_threshold": threshold, "approved_order_count": approved_count, "keys": keys }),
+        );
     }
-    print_line(format_args!("approval threshold {threshold}"))?;
+    print_line(format_args!(
+        "approval threshold {threshold}, {approved_count} approved orders"
+    ))?;
     keys.try_for_each(|(operator, key, grant, is_revoked)| {
         let (grant, suffix) = (
             escape_text(&grant.to_string()),

@@ -47,8 +47,11 @@ pub struct ApproveOptions {
     #[arg(long)]
     yes: bool,
     /// Only add the signature to the file, and open no connection
-    #[arg(long)]
+    #[arg(long, requires = "approved_order_count")]
     offline: bool,
+    /// For --offline: the number of approved orders, as `operator keys` prints it at your own site
+    #[arg(long = "approved-orders", value_name = "COUNT", requires = "offline")]
+    approved_order_count: Option<u64>,
 }
 
 #[derive(Args)]
@@ -93,10 +96,11 @@ impl ProposeOptions {
 impl ApproveOptions {
     pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
         let (target, name) = (&self.target, self.target.proposal.display().to_string());
-        if self.offline {
+        if let Some(approved_count) = self.approved_order_count.filter(|_| self.offline) {
             let mut proposal = read_proposal(&target.proposal)?;
             target.read_model(&proposal)?;
             print_proposal(&proposal, None)?;
+            check_approved_count(&proposal, approved_count)?;
             self.confirm_approval()?;
             operator.sign_proposal(&mut proposal)?;
             write_proposal(&target.proposal, &proposal)?;
@@ -118,13 +122,8 @@ impl ApproveOptions {
             Ok(()) | Err(AuthorityError::TooFewApprovals { .. }) => {}
             Err(error) => return Err(error.into()),
         }
-        // An eviction may drop every order after those that its proposal counts.
         let approved_count = state.operator_chain.list_approved_orders().count() as u64;
-        ensure!(
-            !matches!(proposal.operations.last(), Some(Operation::Evict(_)))
-                || proposal.approvals.proposal.approved_order_count >= approved_count,
-            "an approved order has taken effect since this eviction was proposed; propose it again"
-        );
+        check_approved_count(&proposal, approved_count)?;
         self.confirm_approval()?;
         operator.sign_proposal(&mut proposal)?;
         match parse_id(&target.proposal) {
@@ -263,6 +262,18 @@ async fn apply_proposal(
         Some(progress) => models::print_progress(&proposal.operations[0].to_string(), progress),
         None => (proposal.operations.iter()).try_for_each(super::print_done),
     }
+}
+
+/// Checks the count that the proposer has chosen. With a higher one, the proposal could undo later orders, and an
+/// eviction may drop every order after those that it counts.
+fn check_approved_count(proposal: &SignedProposal, expected: u64) -> anyhow::Result<()> {
+    let found = proposal.approvals.proposal.approved_order_count;
+    let is_eviction = matches!(proposal.operations.last(), Some(Operation::Evict(_)));
+    ensure!(
+        found == expected || (found < expected && !is_eviction),
+        "the proposal follows {found} approved orders, and the cluster has {expected}; propose it again"
+    );
+    Ok(())
 }
 
 /// Returns whether `operation` names a model that the cluster cannot have.

@@ -3,7 +3,10 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use proofgate_client::{Operator, OperatorConfig};
-use proofgate_core::{OperatorRole, Principal, Role, state::Operation};
+use proofgate_core::{
+    OperatorRole, Principal, Role,
+    state::{Operation, SignedProposal},
+};
 use proofgate_sim::workload::Topology;
 use proofgate_transport::{Code, pki};
 
@@ -250,7 +253,29 @@ async fn two_sites_approve_through_the_coordinators_and_through_files() {
         "proofgate operator apply ../load.proposal",
         "admins of 2 sites",
     );
-    let command = "proofgate operator approve --yes --offline ../load.proposal";
+    assert_contains(&cluster.run_operator("keys"), "2 approved orders");
+    let command = "proofgate operator approve --yes --offline ../load.proposal --approved-orders 2";
+    third.expect_error(&command.replace('2', "1"), "follows 2 approved orders");
+    let (operator, chain) = (open_operator(&third), Default::default());
+    let cluster_id = operator
+        .get_session()
+        .get_committees()
+        .get_latest()
+        .cluster_id;
+    let mut distant = SignedProposal::new(
+        cluster_id,
+        &chain,
+        vec![Operation::Pause],
+        cluster_id,
+        1 << 40,
+    );
+    assert_contains(
+        &operator
+            .sign_proposal(&mut distant)
+            .unwrap_err()
+            .to_string(),
+        "7 days",
+    );
     third.expect_error(
         &format!("{command} --model other.safetensors"),
         "the proposal names",
@@ -335,6 +360,10 @@ async fn two_sites_evict_a_third_without_a_leader() {
     cluster.start_node(stopped).unwrap();
     assert_contains(&approve(&second, &id), "done: evict coordinator 4");
     assert_contains(&cluster.run_operator("keys"), "(revoked)");
+    assert_contains(
+        &cluster.run_operator("log"),
+        &format!("withdraw the approval of {id}"),
+    );
     fourth.expect_error("proofgate operator pause", "revoked");
     cluster.run_round(&cluster.open_banks()).await;
 

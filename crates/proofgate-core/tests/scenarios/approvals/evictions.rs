@@ -13,6 +13,17 @@ impl Cluster {
         signer: u32,
         proposal: Option<&SignedProposal>,
     ) -> [bool; 2] {
+        self.check_eviction_at(presented, signer, proposal, 0)
+    }
+
+    /// Does the same while the member's clock shows `unix_time_s`. The orders state the time 0.
+    fn check_eviction_at(
+        &self,
+        presented: &Cluster,
+        signer: u32,
+        proposal: Option<&SignedProposal>,
+        unix_time_s: u64,
+    ) -> [bool; 2] {
         let record = create_signer(CoordinatorId(2), &self.consortium, Record::default());
         let responder = Responder {
             consortium: &self.consortium,
@@ -52,8 +63,12 @@ impl Cluster {
             voters: [1, 2, 3].map(CoordinatorId).into(),
         };
         let order = sign_as(get_operator(signer), order);
-        let restart = responder.check_restart(&Restart { order, state });
-        [freeze.is_ok(), restart.is_ok_and(|is_due| is_due)]
+        let restart = Restart { order, state };
+        let is_installed = responder.check_restart(&restart).is_ok_and(|is_due| is_due)
+            && responder
+                .check_restart_expiry(&restart, unix_time_s)
+                .is_ok();
+        [freeze.is_ok(), is_installed]
     }
 }
 
@@ -106,11 +121,12 @@ fn eviction_needs_two_other_sites_and_revokes_the_keys_of_its_site() {
     );
     let revoked = Err(AuthorityError::Revoked(get_operator(4)));
     assert_eq!(cluster.order_alone(4, &Operation::Pause), revoked);
+    let evicted = cluster.clone();
     // Once the cluster has gone on, the approvals restart it no more, not even from an earlier chain.
     cluster
         .order_approved(&[2, 3], &create_enrollment([1]))
         .unwrap();
-    for presented in [&cluster, &before] {
+    for presented in [&cluster, &evicted, &before] {
         assert_eq!(
             cluster.check_eviction(presented, 1, Some(&approved)),
             [false; 2]
@@ -166,4 +182,16 @@ fn sole_admin_of_the_past_cannot_evict_from_a_chain_before_the_threshold() {
             .check_snapshot(&cluster.consortium, &cluster.state)
             .is_err()
     );
+}
+
+#[test]
+fn backdated_restart_is_refused_once_its_approvals_have_expired() {
+    let mut cluster = Cluster::new(create_shared_consortium());
+    let proposal = cluster.propose(&[EVICTION], &[1, 2]);
+    let expiry = proposal.approvals.proposal.expiry_unix_s;
+    for (unix_time_s, expected) in [(expiry, true), (expiry + 1, false)] {
+        let [_, is_installed] =
+            cluster.check_eviction_at(&cluster, 1, Some(&proposal), unix_time_s);
+        assert_eq!(is_installed, expected);
+    }
 }
