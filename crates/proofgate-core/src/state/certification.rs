@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     AbortReason, Announcement, Certificate, Committee, CoordinatorId, Digest, Endorsed, Member,
-    ModelState, Refusal, RoundResult, Statement, encoding, signed::verify_signature_once,
+    ModelState, Refusal, RoundResult, Statement, encoding,
 };
 
 impl Announcement {
@@ -107,7 +107,7 @@ impl Round {
         let has_signed = |member: &&Member| {
             let signature = self.abort_signatures.get(&(step, member.id));
             (self.find_abort_digest(step).zip(signature)).is_some_and(|(digest, signature)| {
-                verify_signature_once::<Certificate>(digest, member.signing_key, signature).is_ok()
+                (committee.verify_signature::<Certificate>(member.id, digest, signature)).is_ok()
             })
         };
         committee.members.iter().filter(has_signed).count() >= committee.get_majority()

@@ -90,6 +90,30 @@ fn dismissal_frees_a_consenter_and_cannot_be_upheld() {
     assert!(aborted.state.certificates.is_empty());
 }
 
+/// The log counts a signature on the bound digest and stops collecting, so the signers must count it too.
+#[test]
+fn dismissal_with_a_bound_signature_frees_a_consenter() {
+    let (mut signers, _, mut dismissed) = create_forks();
+    let liar = CoordinatorId(1);
+    let subject = (dismissed.state.list_unsigned(liar).into_iter())
+        .find(|it| matches!(it, Subject::AbortStep(.., AbortStep::Dismiss)))
+        .unwrap();
+    let successor = Committee {
+        version: 1,
+        ..dismissed.state.committees.get_latest().clone()
+    };
+    let digest = successor.bind_digest(dismissed.state.find_digest(subject).unwrap());
+    let signature = ed25519_dalek::Signer::sign(&derive_key(liar, 0), &digest.0);
+    dismissed.apply(Command::Endorse {
+        coordinator: liar,
+        signatures: vec![(subject, signature)],
+    });
+    signers.endorse(&[4], &mut dismissed);
+    assert!(!signers.sign_seal(4, &dismissed));
+    signers.endorse(&[2], &mut dismissed);
+    assert!(signers.sign_seal(4, &dismissed));
+}
+
 /// The sealed coordinators consent to the operator's abort, and the leader then gives it another reason.
 #[test]
 fn consents_free_no_signer_for_another_reason() {
