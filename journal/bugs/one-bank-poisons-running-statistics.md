@@ -38,16 +38,23 @@ An honest bank differs in a few channels, and the attacker uses the same allowan
   submission: in the present one, a bank would spend the norm of its 78 other codes per channel on the first levels. It also needs a third histogram, and a field in the certified profile. A bank that exceeds the bound
   should carry the excess into its second level, so that a change at all banks stays exact; that was not simulated.
 
-## Why no rule on these updates meets both targets
+## What one round's statistics cannot show
 
-The claim is about any rule that sees only each round's trained tensors, even unmasked, and banks that keep no state between rounds.
+**The target of 0.02 is missed, and nothing shows that it is unreachable.** The next step is the second bound above. An earlier version of this file argued that no rule on these updates meets both targets.
+A [review](../review-of-the-durability-fixes.md) showed that argument to be invalid:
 
-1. A layer leaves `v' = r * v + (1 - r) * s`. Take the channel with the layer's smallest variance `s`, which is the same at 19 banks and below the model's `v`.
-2. In world A, `s > 0`, the channel matters to the model, and bank 20 is hostile and sends a variance `S` that is far larger.
-3. In world B, the input is constant at the 19, their retention is `r + (1 - r) * s / v`, and bank 20 honestly has the variance `S`. The 19 send the same `v'`. Each other channel has an `s` at least as large, so
+- It chose the channel with the smallest variance `s`, and needed the smallest ratio `s / v`. With `r = 0.9`, the channels `(v, s) = (1, 0.5)` and `(100, 1)` needed a negative variance in world B.
+- It claimed that all tensors are equal in both worlds. The weights are not: a constant input normalizes to 0, so that channel's scale has a gradient in A and none in B.
+- The worlds agree for one round only. The coordinators can remember rounds, and the tables leave out the attack's first round.
+- It did not show that the channel is worth more than 0.02, and did not cover the loss that grows with the hostile share, which is most of the 0.39.
+
+What holds is narrower: the running statistics of a single round cannot separate two worlds in one channel.
+
+1. A layer leaves `v' = r * v + (1 - r) * s`. Take the channel with the layer's smallest ratio `s / v`, where `s` is the same at 19 banks and below the model's `v`.
+2. In world A, `s > 0`, and bank 20 is hostile and sends a variance `S` that is far larger.
+3. In world B, the input is constant at the 19, their retention is `r + (1 - r) * s / v`, and bank 20 honestly has the variance `S`. The 19 send the same `v'`. Each other channel has a ratio at least as large, so
    some variance of at least 0 gives its `v'` too.
-4. All tensors of that round are equal in both worlds, so the published variance is. B needs about `S / 20`, or bank 20's inputs are normalized to huge values: omitting such a bank [cost 0.08](../statistics-levels.md#method).
-   A needs about `s`, and `S / 20` mutes the channel, however many honest banks there are.
+4. A rule that sees only those statistics publishes the same variance in both worlds. B needs about `S / 20`, or bank 20's inputs are normalized to huge values: omitting such a bank [cost 0.08](../statistics-levels.md#method).
+   A needs about `s`, and `S / 20` mutes the channel.
 
-So one round's tensors cannot separate the worlds, and the loss in A is the worth of that channel. Two rounds with different `v` would determine `r` and `s`, so a bank that remembered its last round, or a framework that stated `r`, could.
-The argument says nothing about the part of the loss that grows with the hostile share, which the second bound above reduces.
+A rule that also uses the weights, two rounds with different `v`, or a stated `r` is not covered.
