@@ -16,6 +16,8 @@ coordinator could hold [the only copy of earlier models](bugs/last-rounds-at-rep
 - Checksums are ignored. A record is mostly ticks and headers, so a flipped bit rarely hits a signed statement, whereas a coordinator stops at the first bad record.
 - An export needs an unbroken chain of certificates. Changing that would weaken every audit, so a model after a gap goes to `unlinked/`, outside the export.
 
+**Wrong guess.** Damage was only a warning, on the assumption that a later statement reveals every lost one. Nothing follows the end of a log. A [review](review-of-the-durability-fixes.md) found that, and that a damaged export was overwritten.
+
 **Not built.** A restart of the same cluster from salvaged data, which is what both undone attempts were. The certificate of an abort or a change of the committee that follows a stall of the replay is not recovered from that log.
 
 **Tests.** `operations::salvage` on real directories, `formats::the_directories_of_earlier_releases_are_salvaged`, and `scenarios::salvage` for forks.

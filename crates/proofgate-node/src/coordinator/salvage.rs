@@ -24,7 +24,7 @@ use super::{
     order_file::{ORDER_FILE_NAME, decode_order_record},
     signing::RECORD_FILE_NAME,
 };
-use crate::raft::{decode_restart, salvage_log};
+use crate::raft::{LogExtent, decode_restart, salvage_log};
 
 /// The levels of subdirectories that are searched: enough for `nodes/coordinator-1/data/raft`.
 const MAX_DEPTH: usize = 4;
@@ -39,6 +39,10 @@ pub struct SalvagedFiles {
     /// The files that are named by each hash, whatever their extension.
     blob_paths: BTreeMap<Digest, Vec<PathBuf>>,
     proofs: ProofIndex,
+    /// The directory of each log, and its extent.
+    logs: Vec<(PathBuf, LogExtent)>,
+    /// The latest round after which a file of bodies or of the history is named, and that file.
+    latest_round_file: Option<(u64, PathBuf)>,
 }
 
 impl SalvagedFiles {
@@ -84,7 +88,9 @@ impl SalvagedFiles {
                         Bytes::new()
                     })
                 });
-                (self.transcripts).extend(salvage_log(consortium, directory, log, snapshot).await);
+                let (transcripts, extent) = salvage_log(consortium, directory, log, snapshot).await;
+                self.transcripts.extend(transcripts);
+                self.logs.push((directory.to_owned(), extent));
                 return Ok(true);
             }
             SUSPENSION_FILE_NAME => {
@@ -104,7 +110,13 @@ impl SalvagedFiles {
             RECORD_FILE_NAME => Record::decode(&read_readable_blocks(path)?)?.to_transcript(),
             _ => {
                 let Some(hash) = name.split('.').next().and_then(|stem| stem.parse().ok()) else {
-                    return Ok(self.proofs.add_file(path)?);
+                    let is_segment = self.proofs.add_file(path)?;
+                    if is_segment || path.parent().is_some_and(|it| it.ends_with("history")) {
+                        let round = name.split('-').next().and_then(|it| it.parse().ok());
+                        let found = round.map(|round| (round, path.to_owned()));
+                        self.latest_round_file = self.latest_round_file.take().max(found);
+                    }
+                    return Ok(is_segment);
                 };
                 self.blob_paths
                     .entry(hash)
@@ -115,6 +127,32 @@ impl SalvagedFiles {
         };
         self.transcripts.push(transcript);
         Ok(true)
+    }
+
+    /// Describes what the files themselves show to be missing from an export that ends with `ended_round`.
+    pub fn list_gaps(&self, ended_round: u64) -> Vec<String> {
+        // A log that was set aside is older than the one in `raft`, whatever is left of that.
+        let intact = (self.logs.iter())
+            .filter(|(directory, log)| !log.is_damaged && directory.ends_with("raft"));
+        let intact_end = intact.map(|(_, log)| log.end).max();
+        let damaged = (self.logs.iter())
+            .filter(|(_, log)| log.is_damaged && Some(log.end) > intact_end)
+            .map(|(directory, _)| {
+                format!(
+                    "any round or order in the damaged part of the log in {}: no intact log reaches as far",
+                    directory.display()
+                )
+            });
+        // A round opens only after the previous one is certified.
+        let later = (self.latest_round_file.iter())
+            .filter(|(round, _)| *round > ended_round + 1)
+            .map(|(round, path)| {
+                format!(
+                    "the rounds after round {ended_round}: {} shows that round {round} has opened",
+                    path.display()
+                )
+            });
+        damaged.chain(later).collect()
     }
 
     /// Lists the hashes that name a file, intact or not.

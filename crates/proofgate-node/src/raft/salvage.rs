@@ -23,19 +23,29 @@ use super::{
     verify_checksum,
 };
 
+/// How far a log reaches.
+pub(crate) struct LogExtent {
+    /// The epoch, and the index after the last intact entry.
+    pub end: (u32, u64),
+    /// Whether the snapshot is damaged, or an entry may be.
+    pub is_damaged: bool,
+}
+
 /// Returns the statements in the contents of the files `log` and `snapshot` of `directory`. Either may be empty.
 pub(crate) async fn salvage_log(
     consortium: &Consortium,
     directory: &Path,
     log: Bytes,
     snapshot: Bytes,
-) -> Vec<Transcript> {
+) -> (Vec<Transcript>, LogExtent) {
     let payload = snapshot.slice(size_of::<Digest>().min(snapshot.len())..);
     let stored = match verify_checksum(&snapshot) {
         Ok(_) => decode_snapshot(&payload),
         Err(_) => decode_received_snapshot(&payload),
     };
-    if !snapshot.is_empty() && (stored.is_err() || verify_checksum(&snapshot).is_err()) {
+    let is_snapshot_damaged =
+        !snapshot.is_empty() && (stored.is_err() || verify_checksum(&snapshot).is_err());
+    if is_snapshot_damaged {
         tracing::warn!("the snapshot in {} is damaged", directory.display());
     }
     let mut state_machine =
@@ -46,17 +56,14 @@ pub(crate) async fn salvage_log(
         .get_meta()
         .last_log_id
         .map_or(0, |it| it.index + 1);
-    let (mut entries, damaged_count) = read_entries(&log);
-    if damaged_count > 0 {
-        tracing::warn!(
-            "the log in {} has {damaged_count} damaged records",
-            directory.display()
-        );
+    let (mut entries, end_index, has_damaged_entry) = read_entries(&log);
+    let is_complete =
+        !has_damaged_entry && entries.keys().next().is_none_or(|&it| it <= first_index);
+    if !is_complete {
+        tracing::warn!("the log in {} is damaged", directory.display());
     }
 
     // The replay may stall at a damaged or missing entry, but certificates and orders verify by themselves.
-    let is_complete =
-        damaged_count == 0 && entries.keys().next().is_none_or(|&it| it <= first_index);
     let mut unapplied = Transcript::default();
     for entry in entries.values() {
         let EntryPayload::Normal(CommandBatch::Current(commands)) = &entry.payload else {
@@ -88,19 +95,29 @@ pub(crate) async fn salvage_log(
         );
     }
     transcripts.extend([applied.read().to_transcript(false), unapplied]);
-    transcripts
+    let extent = LogExtent {
+        end: (applied.read().get_epoch(), end_index.max(first_index)),
+        is_damaged: is_snapshot_damaged || !is_complete,
+    };
+    (transcripts, extent)
 }
 
-/// Returns the entries of all records that decode, by index, and the number of damaged records.
-fn read_entries(log: &Bytes) -> (BTreeMap<u64, Entry>, usize) {
-    let (mut entries, mut damaged_count) = (BTreeMap::new(), 0);
+/// Returns the entries of all records that decode, by index, the index after the last intact one, and whether the log
+/// may have lost any. Damage before the first entry shows in that entry's index instead.
+fn read_entries(log: &Bytes) -> (BTreeMap<u64, Entry>, u64, bool) {
+    let (mut entries, mut end_index) = (BTreeMap::new(), 0);
+    // Every log is created with one record.
+    let (mut has_damaged_entry, mut is_last_damaged) = (false, true);
     for (payload, is_intact) in scan_records(log) {
         let record = decode_record(&log.slice_ref(payload));
-        damaged_count += usize::from(!is_intact || record.is_err());
+        is_last_damaged = !is_intact || record.is_err();
         for change in record.map_or(Vec::new(), |record| record.changes) {
             match change {
                 Change::Append(added) | Change::Purge(_, added) => {
                     for entry in added {
+                        if is_intact {
+                            end_index = entry.log_id.index.saturating_add(1);
+                        }
                         // A damaged index must not displace an intact entry.
                         if is_intact || !entries.contains_key(&entry.log_id.index) {
                             entries.insert(entry.log_id.index, entry);
@@ -111,6 +128,7 @@ fn read_entries(log: &Bytes) -> (BTreeMap<u64, Entry>, usize) {
                 Change::Truncate(_) | Change::SaveVote(_) => {}
             }
         }
+        has_damaged_entry |= is_last_damaged && !entries.is_empty();
     }
-    (entries, damaged_count)
+    (entries, end_index, has_damaged_entry || is_last_damaged)
 }

@@ -39,6 +39,7 @@ pub async fn export_cluster(
     }
     let mut descriptions = Vec::from_iter(omissions.iter().map(|(_, omission)| omission.clone()));
     if let Some(error) = &retained.quorum_error {
+        writer.check_previous_export()?;
         descriptions.push(format!(
             "any round after round {}, and any later order: no majority of coordinators has confirmed that there is none ({error})",
             retained.certificates.len()

@@ -28,6 +28,24 @@ pub struct RestorePoint {
     pub roster: Roster,
     pub sizes: Option<BankSizes>,
     pub checkpoint_policy: Option<CheckpointPolicy>,
+    /// What the export's manifest lists as missing.
+    pub omissions: Vec<String>,
+}
+
+impl RestorePoint {
+    /// Lists the omissions of certificates or orders, which make the model or the roster out of date.
+    pub fn list_gaps(&self) -> impl Iterator<Item = &String> {
+        // A restore checks the files that it needs, and no export from a lost cluster can confirm its end.
+        const OTHER_PREFIXES: [&str; 5] = [
+            "the model of ",
+            "the ordered model ",
+            "the audit bundle of ",
+            "the proofs of ",
+            "any round after round ",
+        ];
+        (self.omissions.iter())
+            .filter(|omission| !OTHER_PREFIXES.iter().any(|it| omission.starts_with(it)))
+    }
 }
 
 /// Reads the model and the optimizer state after `round` from the export at `path`.
@@ -95,6 +113,7 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
         roster,
         sizes: chain.find_sizes(),
         checkpoint_policy: chain.list_checkpoint_policies().next(),
+        omissions: (index.manifest).map_or_else(Vec::new, |it| it.statement.omissions),
     })
 }
 

@@ -47,9 +47,11 @@ impl SalvageOptions {
             .context("cannot load the operator's identity; pass --identity or --unsigned")?;
         let mut stored = SalvagedFiles::read(&consortium, &self.directories).await?;
         let writer = ExportWriter::open(&consortium, identity.as_ref(), &self.output)?;
+        writer.check_previous_export()?;
         stored.transcripts.push(writer.to_transcript());
         let salvage = Salvage::merge_transcripts(&consortium, &stored.transcripts);
         let mut gaps = Vec::from_iter(salvage.gaps.iter().map(ToString::to_string));
+        gaps.extend(stored.list_gaps(salvage.state.certificates.len() as u64));
         ensure!(
             !(salvage.state.certificates.is_empty()
                 && salvage.state.operator_chain.get_orders().is_empty()

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, fs::File, path::Path, sync::Arc};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use proofgate_client::{RetainedData, audit};
 use proofgate_core::{
     Consortium, Digest, Principal, Signed, encoding,
-    state::{OperationRecord, Order, Roster, Transcript},
+    state::{OperationRecord, Order, OrderedState, Roster, Transcript},
 };
 use proofgate_transport::Identity;
 
@@ -67,6 +67,41 @@ impl<'a> ExportWriter<'a> {
             previous: index.filter(is_intact),
             previous_orders: orders,
             _lock: lock,
+        })
+    }
+
+    /// Fails if the directory holds an export with a damaged index, orders, roster or log of operations. Only a
+    /// majority of coordinators has all that those held, so no other source may replace them.
+    pub fn check_previous_export(&self) -> anyhow::Result<()> {
+        let (consortium, directory) = (self.consortium, self.directory);
+        let has_orders = directory.get_path(ORDERS_FILE).exists();
+        if !has_orders && !directory.get_path(INDEX_FILE).exists() {
+            return Ok(());
+        }
+        let check_files = || {
+            let index = directory.read_index()?;
+            let (changes, certificates) = (&index.committee_changes, &index.certificates);
+            let committees = audit::verify_certificates(consortium, changes, certificates)
+                .context(INDEX_FILE)?;
+            // Releases before 0.3 exported no orders.
+            if has_orders || !index.model_rounds.is_empty() {
+                OrderedState::replay(consortium, &committees, &directory.read_orders()?)
+                    .context(ORDERS_FILE)?;
+            }
+            for (name, &expected) in index.manifest.iter().flat_map(|it| &it.statement.files) {
+                ensure!(
+                    ![ORDERS_FILE, ROSTER_FILE, OPERATIONS_FILE].contains(&name.as_str())
+                        || Digest::compute(&directory.read_file(name)?) == expected,
+                    "{name} is not as it was exported"
+                );
+            }
+            anyhow::Ok(())
+        };
+        check_files().with_context(|| {
+            format!(
+                "the export in {} is damaged, and a new one may hold less; pass an intact export or a new directory as --output",
+                directory.0.display()
+            )
         })
     }
 

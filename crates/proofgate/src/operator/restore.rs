@@ -22,6 +22,9 @@ pub struct RestoreOptions {
     /// Continue from the model after this round [default: the latest certified or ordered one]
     #[arg(long)]
     round: Option<u64>,
+    /// Restore although the export is known to lack rounds or orders, which may include revocations
+    #[arg(long)]
+    accept_gaps: bool,
 }
 
 /// What a restore orders, in this sequence.
@@ -83,6 +86,16 @@ impl RestoreOptions {
     ) -> anyhow::Result<Restoration> {
         let point = read_restore_point(&self.export, self.round)
             .with_context(|| format!("cannot restore from {}", self.export.display()))?;
+        for omission in &point.omissions {
+            tracing::warn!("the export lacks {}", omission.escape_debug());
+        }
+        if let Some(gap) = point.list_gaps().next() {
+            ensure!(
+                self.accept_gaps,
+                "the export's model or roster may be out of date; salvage further directories, or pass --accept-gaps. It lacks {}",
+                gap.escape_debug()
+            );
+        }
         let banks = read_bank_keys(operator, &self.certificates)?;
         for (bank, key) in &banks {
             ensure!(

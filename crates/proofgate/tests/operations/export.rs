@@ -455,6 +455,10 @@ async fn an_export_from_survivors_has_an_order_that_no_log_has_kept() {
         roster.exclusions.revoked_keys,
         expected.exclusions.revoked_keys
     );
+    shell.expect_error(
+        &format!("truncate --size=-1 export/orders.bin; {EXPORT} --timeout 10s"),
+        "the export in export is damaged",
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -1,6 +1,6 @@
 //! The export from the directories of stopped nodes.
 
-use std::{fs, path::Path};
+use std::{fs, ops::Range, path::Path};
 
 use proofgate_core::{Digest, Role};
 use proofgate_proto::operator::GetRetained;
@@ -52,6 +52,20 @@ fn damage_occurrences(path: &Path, pattern: &[u8]) {
     assert!(!offsets.is_empty());
     offsets.into_iter().for_each(|offset| bytes[offset] ^= 1);
     fs::write(path, bytes).unwrap();
+}
+
+/// Lists the byte range of each record of `log`.
+fn list_records(log: &[u8]) -> Vec<Range<usize>> {
+    let (mut records, mut start) = (Vec::new(), 0);
+    while let Some(&length) = log[start..].first_chunk().filter(|it| **it != [0; 8]) {
+        let end = start + length.len() + u64::from_le_bytes(length) as usize;
+        if end > log.len() {
+            break;
+        }
+        records.push(start..end);
+        start = end;
+    }
+    records
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -141,4 +155,100 @@ async fn damaged_directories_complete_each_other_and_the_rest_is_named() {
         &format!("{SALVAGE} first/blobs"),
         "no certificate and no order",
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_log_records_are_reported_and_stop_a_restore() {
+    let cluster = TestCluster::start_minimal(create_retaining_settings(12)).await;
+    let shell = &cluster.operator_shell;
+    let model_hash = publish_rounds(&cluster, 3).await;
+    let retained = cluster.operator.read_retained(Vec::new(), &[]).await;
+    let certificate = retained.unwrap().certificates.remove(0);
+    cluster.kill_nodes();
+    shell.run_script(
+        "for name in intact stale damaged; do cp -r ../nodes/coordinator-1/data $name; done
+        mkdir bodies; for id in 1 2 3; do cp -r ../nodes/coordinator-$id/data/bodies bodies/$id; done",
+    );
+    let write_log = |name: &str, bytes: &[u8]| {
+        fs::write(shell.directory.join(name).join("raft/log"), bytes).unwrap();
+    };
+    let mut log = fs::read(shell.directory.join("intact/raft/log")).unwrap();
+    let records = list_records(&log);
+    log.truncate(records.last().unwrap().end);
+    write_log("intact", &log);
+    let is_publication = |record: &&Range<usize>| {
+        certificate.signatures.values().any(|signature| {
+            (log[(*record).clone()].windows(64)).any(|bytes| bytes == signature.to_bytes())
+        })
+    };
+    let publication = records.iter().find(is_publication).unwrap().clone();
+
+    // A log that ends with a whole record shows no damage.
+    write_log("stale", &log[..publication.end]);
+    shell.expect_error(&format!("{SALVAGE} stale/raft bodies"), "has opened");
+
+    let gap = "the damaged part of the log in damaged/raft";
+    let erase_range = |range: Range<usize>| {
+        let mut bytes = log.clone();
+        bytes[range].fill(0);
+        bytes
+    };
+    for damaged in [
+        erase_range(publication.clone()),
+        erase_range(log.len() - 16..log.len()),
+        log[..log.len() - 16].to_vec(),
+    ] {
+        write_log("damaged", &damaged);
+        shell.run_script(&format!("{SALVAGE} damaged intact bodies"));
+        shell.expect_error(&format!("{SALVAGE} damaged stale bodies"), gap);
+    }
+    assert_contains(&shell.run_script(VERIFY), gap);
+    shell.run_script("mv export incomplete; mv stale/raft damaged/raft.set-aside-1");
+    write_log("damaged", &[0; 4_096]);
+    shell.expect_error(&format!("{SALVAGE} damaged"), gap);
+
+    let restored = TestCluster::start_minimal(create_retaining_settings(12)).await;
+    let restore = format!(
+        "proofgate operator restore '{}' --banks '{}/identity/identity.crt'",
+        shell.directory.join("incomplete").display(),
+        restored.get_bank_shell(1).directory.display()
+    );
+    let shell = &restored.operator_shell;
+    shell.expect_error(&restore, "pass --accept-gaps");
+    let output = shell.expect_exit(&format!("{restore} --accept-gaps"), 0, gap);
+    assert_contains(&output, &model_hash.to_string());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_damaged_export_is_not_overwritten() {
+    let cluster = TestCluster::start_minimal(create_retaining_settings(12)).await;
+    let shell = &cluster.operator_shell;
+    publish_rounds(&cluster, 1).await;
+    cluster.kill_nodes();
+    let salvage = "proofgate audit salvage --consortium ../consortium.toml ../nodes --output";
+    let list_hashes = "find export -type f -exec sha256sum {} + | sort";
+    for (name, option) in [("signed", ""), ("unsigned", "--unsigned")] {
+        // An intact export is extended.
+        shell.run_script(&format!(
+            "{salvage} {name} {option}; {salvage} {name} {option}"
+        ));
+        let damages = [
+            "truncate --size=-57 orders.bin",
+            "rm orders.bin",
+            "printf 12345678 | dd of=orders.bin bs=1 seek=40 conv=notrunc",
+            "truncate --size=-1 certificates.json",
+            r#"sed -i 's/"participant_count":2/"participant_count":3/' certificates.json"#,
+        ];
+        let unsigned_data = (name == "signed").then_some("echo [] > operations.json");
+        for damage in damages.into_iter().chain(unsigned_data) {
+            let expected = shell.run_script(&format!(
+                "rm -rf export; cp -r {name} export; (cd export; {damage}); {list_hashes}"
+            ));
+            shell.expect_error(
+                &format!("{salvage} export"),
+                "the export in export is damaged",
+            );
+            assert_eq!(shell.run_script(list_hashes), expected, "{damage}");
+        }
+    }
 }
