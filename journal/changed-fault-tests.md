@@ -200,3 +200,41 @@ A model that had written none of these changes read each against the code.
 | `forged_levels_of_one_bank_in_twenty_*` | **Cannot be restored to 0.1.** Under the default rules, one bank that forges every code moves a variance by up to 0.29 among 32 equal banks, and 0.44 among 20. With the test's spread of 10%, those are 0.19 and 0.30. The test of version 2 forges only one channel's growth and decay. The limit reflects [the product](bugs/one-bank-poisons-running-statistics.md) |
 | `operations/support/load.rs` | Unchanged. It holds round time until every bank has its receipt, and fails after 10 s of idleness. A real deadline would make it a timed test on two loaded cores |
 | The signers' check of liveness | It excused an [abort that waits for a signer](bugs/abort-waits-for-a-missing-signer.md), and no longer does |
+
+## The changes since 0.4
+
+A model that had written none of these changes checked them by reading, from `fe113f88` to `e4516f0d`, and ran nothing. It read every file that lost lines in the fault, operations, scenario and simulation tests,
+the history checker and `workloads/`. No seed changed, and no `should_panic` hides a test that used to pass.
+
+| File | Change | Verdict |
+|---|---|---|
+| `scenarios/congestion.rs` | Rounds of 600 s instead of 20 s, and half of the banks send at 0.01 of `min_upload_rate` instead of 0.04 | **Loosened.** Together they stay below that rate, so no case fails if a minority can pause the window. The known issue passes because of the longer round, and [what remains](bugs/congested-links-refuse-banks.md) has no expected failure. Edit 1 |
+| `faults/support/cluster.rs` | No `silence_timeout` of 1 s, except in `bank_networks.rs` and two tests | **Loosened.** The default is now covered. But a bank that a node's failure silences has its whole window, up to 16 s, instead of about 2 s, and the setting keeps its promise. Edit 2 |
+| `scenarios/body_wait.rs`, `new_leader_awaits_*` | A node now lists the silent uploads | **Loosened.** A new leader no longer awaits a shared outage whose connections have closed. That has [a reason](body-leases.md#options), but the bank guide still promises the wait, and no known issue names it. Edit 3 |
+| The same file, `failure_of_a_node_*` | The failure follows the deadline | **Loosened.** In the second case it also follows the refusal, and so tests nothing. That case had shown that a failure does not excuse a long-dead bank; it now does. Edit 4 |
+| The same file, `outages.rs`, `hostile_banks.rs` | Leases; three tests deleted or merged, and two replaced by one | **A changed promise**, in `docs/closing.md`: 15 s of silence end the wait, during a backlog too; an upload that can finish gets the upload limit; "too slow", the doubled window and the pause for an overloaded minority are gone. The tolerances are the same or tighter |
+| `operations/unknown_keys.rs` | `AddProposal` and `ListProposals` are exempt, since their handlers deny an unknown key | **Loosened.** They do, but no test sends them such a key. Edit 5 |
+| `faults/cut_links.rs`, `*_three_links_away_*` | One round within 120 s, instead of five elections within 15 s each | **Loosened.** The repetitions excluded a lease that expires by chance. Edit 6 |
+| The same file, the other tests; `restored_machines.rs` | They await `link_cut` and a round instead of a resignation, or cut more links | Required: [relays](../docs/elections.md#cut-links) replace those resignations. The rounds must still end |
+| The checker's `model.rs`, `aggregate.rs`, `inference.rs` | Above 256 participants and 65,536 values, any of four roundings of the sum passes | **A weaker promise**: [the step may be rounded](../docs/compact-step.md). The sum's hash is still exact. Only `proofgate-model` tests that the finest bins that fit are chosen |
+| `faults/power_losses.rs`, `failing_disks.rs`, `restart_refuses_volumes_*` | Three expected failures were replaced | Justified: each demanded an undone fix. The first has a failpoint instead of a power cut. The third expects the refusal, and `salvage.rs` tests the recovery |
+| `faults/abort_votes.rs`, `confirmed_orders.rs`, the rest of `cluster_restarts.rs`, `operations/export.rs`, `scenarios/signer.rs`, `replacement.rs` | Expected failures became tests | Stricter. The abort has 120 s, since its 5 s only bounded the expected failure. The error on old volumes names a round again, but either of two |
+| `faults/bank_congestion.rs`, `stall_reports.rs`, `simulation/signers/` | Earlier limits are restored, and excuses removed | Stricter. On even seeds the eviction knows the last confirmed order, and must still complete |
+| `simulate.rs` | The known issue has a passing twin, with an outage of 9 s instead of 20 s | Stricter |
+| `operations/releases.rs`, `sizes.rs`, `scenarios/formats.rs` | Tests of earlier programs were deleted with their code | **A weaker promise**: one minimum protocol version. Stored data of every release is still tested |
+| `operations/compact_step.rs` | The received bytes are limited only for the new code | **A weaker promise**: banks no longer parse the block code |
+| `operations/certificates.rs`, `doctor.rs`, `monitoring.rs`, `setup.rs` | Certificates of 15 minutes instead of days | **A changed promise**: warnings start in the last quarter of a lifetime. A unit test has the 30 days |
+| `operations/formats.rs`, `deployment.rs` | `--allow-unsigned`, approvals, and exactly one alarm instead of none | Required, and as exact |
+| `workloads/real_round.toml`, `flower_comparison.toml` | No `step_bits = 4` | They now run the default step, so their figures differ from those of 0.4 in that too |
+| `faults/bank_paths.rs`, `operations/hostile_load.rs`, the other files | Another constant of 4 s, new fields, round ids, and moved tests | Mechanical |
+
+These edits make the loosened tests strict again. Their expected values come from reading.
+
+1. Pass the round's duration to `Scenario::start`. Use 600 s only in `any_minority_*`, and `DEADLINE_MS` elsewhere. Restore the case `(30, 0.04)`. It expects the refusals that the known issue describes, so name that in its comment.
+2. Restore `silence_timeout: Some(Duration::from_secs(1))` in `Setup::new`, and `None` in `silent_bank_is_awaited_by_default`. To cover the default too, let an environment variable unset it, as for the committee's size, and run both.
+3. Keep the test of 0.4, with `wait_for_refusal(|_, _| None)`, as an expected failure. Add it to `docs/known-issues.md`, and to the third promise of `docs/bank-guide.md`.
+4. Replace the second case with a header at 1,000 ms and a failure at `DEADLINE_MS + 600`. The earlier rule expects 1,000 ms, and the code gives 2,600 ms. Either fix `Lease::excuse_failure`, or expect 2,600 ms and say so in `docs/closing.md`.
+5. In `unpinned_keys_read_no_state_and_hold_no_seal`, send `ListProposals` and a well-formed `AddProposal` as `operator-9`, and expect `Code::PermissionDenied` from both.
+6. Restore `for _ in 0..5` around the test's body.
+
+Edits 1, 3, 5 and 6 were made as written, and edit 4 with the value 2,600 ms. Edit 2 was not: the fault tests are meant to run the default wait, and those that test `silence_timeout` set it.

@@ -316,9 +316,11 @@ fn blocked_upload_is_neither_silent_nor_slow_and_gets_one_window() {
 
 #[test]
 fn failure_of_a_node_after_the_deadline_restarts_the_silence_once() {
-    for (failure_at_ms, expected_ms) in [(DEADLINE_MS + 600, 2_600), (DEADLINE_MS + 1_200, 1_000)] {
-        let waited_ms = Scenario::start(17_600).wait_for_refusal(|leader, now_ms| {
-            let age_ms = now_ms.checked_sub(failure_at_ms);
+    // The failure also excuses a bank that has long been silent.
+    for header_at_ms in [17_600, 1_000] {
+        let expected_ms = 2_600;
+        let waited_ms = Scenario::start(header_at_ms).wait_for_refusal(|leader, now_ms| {
+            let age_ms = now_ms.checked_sub(DEADLINE_MS + 600);
             let silence_ms = age_ms.map_or(0, |it| 1_500 * u64::from(it % 800 < 400));
             leader.get_node(get_ingest(2)).silence = Duration::from_millis(silence_ms);
             None
@@ -515,6 +517,26 @@ fn silence_that_the_leader_has_caused_raises_an_alarm_only_if_it_lasts() {
             assert_eq!(count_alarms(&leader), usize::from(has_lost_holders));
         }
     }
+}
+
+/// The connections of the uploads have closed, so no node lists them.
+#[test]
+#[should_panic(expected = "known issue: a new leader does not await a shared outage")]
+fn known_issue_new_leader_awaits_three_banks_whose_uploads_no_node_lists() {
+    let mut scenario = Scenario::start(1_000);
+    for bank in [3, 4] {
+        let other = scenario.cluster.prepare_valid(bank);
+        scenario.cluster.submit(&other);
+        report_round_trip(&mut scenario.leader, &other, 0);
+    }
+    scenario.leader.run_for(&mut scenario.cluster, 10_000);
+    let last_tick_at = scenario.leader.now - QUIET_TICK_INTERVAL;
+    scenario.leader.driver = RoundDriver::take_over(last_tick_at);
+    let window_ms = scenario.cluster.get_round().clock.get_body_window_ms();
+    assert!(
+        scenario.wait_for_refusal(|_, _| None) >= window_ms,
+        "known issue: a new leader does not await a shared outage"
+    );
 }
 
 #[test]

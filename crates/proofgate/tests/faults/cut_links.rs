@@ -127,16 +127,20 @@ async fn round_ends_although_the_only_coordinator_that_reaches_a_majority_has_a_
 /// The leader reaches only `follower`, which reaches `candidate`, which reaches two more.
 #[tokio::test]
 async fn round_ends_although_the_majority_is_three_links_away_from_the_leader() {
-    let cluster = start_cluster(Setup::new(6, 0)).await;
-    let [leader, follower, candidate, first, second, down] = cluster.list_leader_first().await[..]
-    else {
-        unreachable!()
-    };
-    cut_links(&cluster, &[leader], &[candidate]);
-    cut_links(&cluster, &[leader, follower], &[first, second, down]);
-    cluster.kill_nodes(&[down]);
-    cluster.run_round().await;
-    cluster.assert_no_exits();
+    // One run can pass by the chance of which coordinator is elected.
+    for _ in 0..5 {
+        let cluster = start_cluster(Setup::new(6, 0)).await;
+        let [leader, follower, candidate, first, second, down] =
+            cluster.list_leader_first().await[..]
+        else {
+            unreachable!()
+        };
+        cut_links(&cluster, &[leader], &[candidate]);
+        cut_links(&cluster, &[leader, follower], &[first, second, down]);
+        cluster.kill_nodes(&[down]);
+        cluster.run_round().await;
+        cluster.assert_no_exits();
+    }
 }
 
 enum Caller {

@@ -3,12 +3,15 @@
 use std::{path::PathBuf, sync::Arc};
 
 use futures::future::join_all;
-use proofgate_core::{BankId, BankSigned, Outcome, Principal, Refusal, Role, state::Operation};
+use proofgate_core::{
+    BankId, BankSigned, Outcome, Principal, Refusal, Role,
+    state::{Operation, SignedProposal},
+};
 use proofgate_node::rpc::Heartbeat;
 use proofgate_proto::{
     bank::{AwaitCertificate, GetRound, Progress, SignRefusal, Submit},
     blob::ReadBlob,
-    operator::{LimitSeals, ReadTranscript},
+    operator::{AddProposal, LimitSeals, ListProposals, ReadTranscript},
 };
 use proofgate_transport::{Client, Code, Endpoint, Identity, pki};
 
@@ -267,6 +270,12 @@ async fn unpinned_keys_read_no_state_and_hold_no_seal() {
     );
     let transcript = read.await.unwrap().transcript;
     assert!(transcript.orders.is_empty() && transcript.certificates.is_empty());
+    let (chain, id) = (Default::default(), Default::default());
+    let proposal = SignedProposal::new(id, &chain, vec![Operation::Pause], id, 0);
+    let added = operator.call(&endpoints[0], AddProposal(proposal), TIMEOUT);
+    assert_eq!(added.await.unwrap_err().code(), Code::PermissionDenied);
+    let listed = operator.call(&endpoints[0], ListProposals, TIMEOUT);
+    assert_eq!(listed.await.unwrap_err().code(), Code::PermissionDenied);
     wait_until("the leader answers a heartbeat", async || {
         let leader = get_endpoint(&cluster, cluster.wait_for_leader().await.unwrap());
         let response = node.call(&leader, Heartbeat::default(), TIMEOUT).await;
