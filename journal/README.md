@@ -110,3 +110,4 @@ their time; [docs/](../docs) has the current ones.
 | [salvage.md](salvage.md) | How to read old and damaged directories offline |
 | [deployment.md](deployment.md) | How the alert rules, the dashboard and the chart are checked |
 | [tasks.md](tasks.md) | How one cluster will train several models |
+| [review-of-the-durability-fixes.md](review-of-the-durability-fixes.md) | What a model review of the salvage, the signer and the prover found |

@@ -238,3 +238,6 @@ These edits make the loosened tests strict again. Their expected values come fro
 6. Restore `for _ in 0..5` around the test's body.
 
 Edits 1, 3, 5 and 6 were made as written, and edit 4 with the value 2,600 ms. Edit 2 was not: the fault tests are meant to run the default wait, and those that test `silence_timeout` set it.
+
+Two later changes have had no independent check. `the_floor_is_no_lower_than_the_links_allow` expects 0.16 s for its download instead of 0.17 s, since the floor now sends the coded step, 165 KB instead of 175 KB.
+`an_output_file_keeps_its_symbolic_links_and_its_mode` expects the new refusal of an open file that is not empty.

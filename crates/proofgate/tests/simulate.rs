@@ -389,13 +389,13 @@ fn the_floor_is_no_lower_than_the_links_allow() {
     assert!(output.status.success(), "{}", describe_output(&output));
     let report: Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(report["bank_count"], 8);
-    // The links carry 1 MB/s. A masked update has 250 KB, and an aggregate 175 KB.
+    // The links carry 1 MB/s. A masked update has 250 KB, and the step 165 KB.
     assert!(
         report["upload_p50_s"].as_f64().unwrap() > 0.25 + 0.1,
         "{report}"
     );
     assert!(
-        report["turnaround_s"].as_f64().unwrap() > 0.17 + 0.05,
+        report["turnaround_s"].as_f64().unwrap() > 0.16 + 0.05,
         "{report}"
     );
 }

@@ -168,9 +168,14 @@ async fn an_output_file_keeps_its_symbolic_links_and_its_mode() {
     shell.run_script(
         "exec 3>open
         proofgate model get --output open; cmp /dev/fd/3 model.safetensors
-        echo old >open; rm open
+        : >open; rm open
         proofgate model get --output /dev/fd/3; cmp /dev/fd/3 model.safetensors",
     );
+    shell.expect_error(
+        "exec 3>open; echo old >&3; proofgate model get --output open",
+        "has it open for writing",
+    );
+    assert_eq!(shell.run_script("cat open").trim(), "old");
     shell.expect_error(
         "ln -s cycle cycle; proofgate model get --output cycle",
         "symbolic links",
