@@ -85,8 +85,10 @@ pub struct TrainingSettings {
     /// The minimum and the maximum of each metric that banks may report, by name.
     pub metrics: BTreeMap<String, [f64; 2]>,
     /// For some of `metrics`, the fall below the model's best mean from which an alarm is raised.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub alarm_on_fall: BTreeMap<String, f64>,
     /// The same for the rise of a metric that should be small.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub alarm_on_rise: BTreeMap<String, f64>,
     /// The version of the rules that turn settings into plans. Default: [`RULES_VERSION`]. It is
     /// `None` in the settings of release 0.2, which means version 1 until the operator's next order.
