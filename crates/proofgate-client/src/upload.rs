@@ -305,8 +305,6 @@ impl BankUpload<'_> {
                 // A node confirms a mismatch only in bytes that all came from the bank.
                 is_restart: state.mismatch_count > 0 && !state.restarted_nodes.contains(&node),
                 unreachable_nodes: state.targets.list_unreachable(node, get_time()),
-                // The node decides when it has room, and may have some of the bytes.
-                awaits_credit: self.body.len() > EAGER_BYTES,
                 ..Upload::new(self.header.clone(), self.body.len() as u64)
             }
         };
@@ -316,7 +314,7 @@ impl BankUpload<'_> {
             progress,
             node,
             round_trip,
-            may_wait: request.awaits_credit,
+            may_wait: self.body.len() > EAGER_BYTES,
         };
         let (mut confirmed_offset, is_restart) = (0, request.is_restart);
         let observe = |status: &UploadStatus| {

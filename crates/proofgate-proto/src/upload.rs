@@ -8,12 +8,11 @@ use proofgate_core::{
 };
 use proofgate_transport::Endpoint;
 
-/// The bytes that a sender sends with its request, before it has any [`Credit`]. A body of at most this
-/// length needs no round trip.
+/// A body of at most this length is sent whole with its request, and so needs no round trip.
 pub const EAGER_BYTES: usize = 120 * 1_024;
 
-/// Starts or resumes the upload of a body to an ingest role. The chunks that follow are the first
-/// [`EAGER_BYTES`] of the body, and then the bytes that the node's [`Credit`] asks for.
+/// Starts or resumes the upload of a body to an ingest role. The chunks that follow are the whole body if it has at most
+/// [`EAGER_BYTES`], and otherwise the bytes that the node's [`Credit`] asks for.
 ///
 /// A bank calls this while it logs the header; the node waits for that. A body that does not match the
 /// header gets `InvalidArgument`, and the submission is refused once nodes of two sites have found that.
@@ -31,9 +30,6 @@ pub struct Upload {
     pub unreachable_nodes: Vec<Principal>,
     /// Whether the sender, a node, asks for the verdict of the receiver's site.
     pub needs_verdict: bool,
-    /// Whether the sender sends nothing before the first [`Credit`], because the node may have the start of the
-    /// body. It is valid only if `length` exceeds [`EAGER_BYTES`].
-    pub awaits_credit: bool,
 }
 
 impl Upload {
@@ -45,7 +41,6 @@ impl Upload {
             is_restart: false,
             unreachable_nodes: Vec::new(),
             needs_verdict: false,
-            awaits_credit: false,
         }
     }
 }

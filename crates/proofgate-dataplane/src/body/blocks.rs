@@ -31,18 +31,11 @@ pub(super) struct BlockAssembler {
     unread: Bytes,
     /// The number of bytes of the body that the node had before this transfer.
     pub start_offset: usize,
-    /// The sender has sent its eager bytes without knowing that the node has them.
-    duplicate_count: usize,
 }
 
 impl BlockAssembler {
-    /// Starts after the written blocks of `record`, and after the incomplete block in `retention`. The sender begins
-    /// with the first `eager_count` bytes of the body.
-    pub fn new(
-        record: Arc<Record>,
-        retention: Option<(Arc<Entry>, Arc<Budget>)>,
-        eager_count: usize,
-    ) -> Self {
+    /// Starts after the written blocks of `record`, and after the incomplete block in `retention`.
+    pub fn new(record: Arc<Record>, retention: Option<(Arc<Entry>, Arc<Budget>)>) -> Self {
         let unread = (retention.as_ref())
             .and_then(|(entry, _)| entry.take_incomplete_block(&record))
             .unwrap_or_default();
@@ -54,7 +47,6 @@ impl BlockAssembler {
             partial: None,
             unread,
             start_offset,
-            duplicate_count: eager_count.min(start_offset),
         }
     }
 
@@ -68,13 +60,9 @@ impl BlockAssembler {
         !self.unread.is_empty()
     }
 
-    /// Adds the piece for which [`Self::take_block`] has asked, and returns the number of its new bytes.
-    pub fn add_piece(&mut self, mut piece: Bytes) -> usize {
-        let skipped_count = self.duplicate_count.min(piece.len());
-        piece.advance(skipped_count);
-        self.duplicate_count -= skipped_count;
+    /// Adds the piece for which [`Self::take_block`] has asked.
+    pub fn add_piece(&mut self, piece: Bytes) {
         self.unread = piece;
-        self.unread.len()
     }
 
     /// Returns the next block of an incomplete record, or `None` if it needs a further piece.

@@ -1,7 +1,10 @@
 //! What the transfers of one body share, so that each continues where the previous one stopped.
 
 use std::{
-    sync::{Arc, Weak, atomic::AtomicBool},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64},
+    },
     time::Duration,
 };
 
@@ -22,6 +25,8 @@ pub(super) struct Entry {
     /// Whether the bank has made this node repeat work on the body. It could do so for ever, so no later
     /// wait of the body shows a backlog.
     pub(super) is_disrupted: AtomicBool,
+    /// The bytes of the body that the latest transfer has reached.
+    pub(super) held_bytes: AtomicU64,
     /// What the bank's latest upload had received of its last block. Copies neither read nor replace it.
     pub(super) incomplete_block: parking_lot::Mutex<Option<IncompleteBlock>>,
 }

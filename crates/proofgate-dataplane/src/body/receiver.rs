@@ -193,8 +193,7 @@ impl Receiver {
         // A small body is always sent whole.
         let retention = (self.origin == Origin::Bank && length > EAGER_BYTES)
             .then(|| (self.entry.clone(), bodies.resources.budget.clone()));
-        let eager_count = EAGER_BYTES * usize::from(!transfer.awaits_credit);
-        let mut assembler = BlockAssembler::new(self.record.clone(), retention, eager_count);
+        let mut assembler = BlockAssembler::new(self.record.clone(), retention);
         let start_offset = assembler.start_offset as u64;
         credit.start_offset = start_offset;
         let map_error = |error| {
@@ -237,7 +236,8 @@ impl Receiver {
                     break;
                 };
                 writer.reservation.add_received_bytes(piece.len());
-                transfer.end_read(assembler.add_piece(piece));
+                transfer.end_read(piece.len());
+                assembler.add_piece(piece);
             }
             let result = if layout.count_blocks() == 1 {
                 // Hashing one block costs less than two thread switches, and the commit writes it.

@@ -4,7 +4,7 @@ use std::{
     collections::{BTreeMap, HashMap, HashSet},
     io,
     ops::{Range, RangeInclusive},
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::Relaxed},
 };
 
 use bytes::Bytes;
@@ -83,6 +83,11 @@ impl RoundBodies {
     /// Returns whether the body `id` is durable here, as far as no read has shown otherwise.
     pub fn contains(&self, id: SubmissionId) -> bool {
         self.segment.find_slot(id).is_some()
+    }
+
+    /// Returns the offset at which a new transfer of the body `id` would probably resume.
+    pub fn count_held_bytes(&self, id: SubmissionId) -> u64 {
+        (self.entries.lock().get(&id)).map_or(0, |entry| entry.held_bytes.load(Relaxed))
     }
 
     /// Returns the number of different bodies of `bank` that this process has begun to receive.

@@ -155,14 +155,14 @@ pub async fn call_upload(
     (client.exchange(target, request, chunks, Duration::MAX, observe)).await
 }
 
-/// Yields the eager bytes, unless `request` awaits credit, and then the bytes that `credits` ask for.
+/// Yields a body of at most [`EAGER_BYTES`] at once, and otherwise the bytes that `credits` ask for.
 fn stream_chunks<R: BodyReader>(
     reader: R,
     request: &Upload,
     credits: watch::Receiver<Option<Credit>>,
 ) -> impl Stream<Item = Bytes> + Send + use<R> {
     let length = request.length as usize;
-    let eager_count = EAGER_BYTES.min(length) * usize::from(!request.awaits_credit);
+    let eager_count = length * usize::from(length <= EAGER_BYTES);
     let state = (reader, credits, 0, Bytes::new());
     stream::unfold(
         state,

@@ -21,8 +21,6 @@ const FRAMING_RATIO: usize = 16;
 pub struct Transfer {
     statuses: InterimSender<Upload>,
     unread_limit: UnreadLimit,
-    /// Whether the sender's chunks begin at the offset of the first credit.
-    pub(super) awaits_credit: bool,
     state: Mutex<State>,
 }
 
@@ -52,6 +50,12 @@ impl State {
             && (self.entry.as_ref()).is_some_and(|entry| !entry.is_disrupted.load(Relaxed))
     }
 
+    fn publish_received_bytes(&self) {
+        if let Some(entry) = &self.entry {
+            entry.held_bytes.store(self.received_bytes, Relaxed);
+        }
+    }
+
     fn get_idle_ms(&self) -> u32 {
         (self.reading_since).map_or(0, |since| since.elapsed().as_millis() as u32)
     }
@@ -75,10 +79,9 @@ pub struct TransferSample {
 }
 
 impl Transfer {
-    /// Starts to track the call of `upload`, to which `chunks` belongs.
-    pub fn new(upload: &Upload, chunks: &ChunkReader) -> Self {
+    /// Starts to track the call to which `chunks` belongs.
+    pub fn new(chunks: &ChunkReader) -> Self {
         Self {
-            awaits_credit: upload.awaits_credit,
             statuses: chunks.get_interim_sender(),
             unread_limit: chunks.get_unread_limit(),
             state: Mutex::new(State {
@@ -147,6 +150,11 @@ impl Transfer {
         self.state.lock().received_bytes
     }
 
+    /// Returns for how long it has been waiting for the sender's next byte.
+    pub fn get_idle_ms(&self) -> u32 {
+        self.state.lock().get_idle_ms()
+    }
+
     /// Returns the progress since the previous call.
     pub fn take_sample(&self) -> TransferSample {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
@@ -177,6 +185,7 @@ impl Transfer {
         state.received_bytes =
             (state.received_bytes).max(credit.written_bytes.max(credit.start_offset));
         state.credit = Some(credit);
+        state.publish_received_bytes();
     }
 
     pub(super) fn begin_read(&self) {
@@ -188,5 +197,6 @@ impl Transfer {
         state.reading_time += state.get_unsampled_wait(Instant::now());
         state.reading_since = None;
         state.received_bytes += byte_count as u64;
+        state.publish_received_bytes();
     }
 }

@@ -196,18 +196,14 @@ impl Fixture {
         send_body(&self.client, &plan, 1).await.map(drop)
     }
 
-    /// Makes one call to `node`, which may wait for its credit.
+    /// Makes one call to `node`.
     pub async fn call_node(
         &self,
         submission: &Submission,
         body: &GatedBody,
         node: &Node,
-        awaits_credit: bool,
     ) -> Result<UploadStatus, Status> {
-        let request = Upload {
-            awaits_credit,
-            ..Upload::new(submission.header.clone(), submission.body.len() as u64)
-        };
+        let request = Upload::new(submission.header.clone(), submission.body.len() as u64);
         call_upload(&self.client, &node.endpoint, request, body.clone(), |_| {}).await
     }
 
@@ -229,7 +225,7 @@ impl Fixture {
                 .is_some_and(|it| it.count_written_bytes() + BLOCK_BYTES > byte_count)
         };
         tokio::select! {
-            result = self.call_node(submission, &body, node, true) => panic!("{result:?}"),
+            result = self.call_node(submission, &body, node) => panic!("{result:?}"),
             () = wait_until(|| has_bytes() && has_blocks()) => {}
         }
     }
@@ -268,7 +264,7 @@ async fn handle_upload(
     mut chunks: ChunkReader,
 ) -> Result<UploadStatus, Status> {
     node.call_count.fetch_add(1, SeqCst);
-    let transfer = Arc::new(Transfer::new(&upload, &chunks));
+    let transfer = Arc::new(Transfer::new(&chunks));
     let origin = if peer.principal == BANK {
         *node.transfer.lock() = Some(transfer.clone());
         Origin::Bank

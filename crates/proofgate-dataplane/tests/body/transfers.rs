@@ -4,14 +4,13 @@ use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
 use futures::future::try_join_all;
 use proofgate_dataplane::body::BLOCK_BYTES;
-use proofgate_proto::upload::EAGER_BYTES;
 use proofgate_transport::Code;
 use tokio::time::sleep;
 
 use crate::fixture::*;
 
 /// What a sender saves at least by resuming after two blocks.
-const MIN_SAVED_BYTES: usize = 2 * BLOCK_BYTES - EAGER_BYTES - 20_000;
+const MIN_SAVED_BYTES: usize = 2 * BLOCK_BYTES - 20_000;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn upload_resumes_at_the_same_node_or_at_its_partner() {
@@ -36,32 +35,20 @@ async fn upload_resumes_at_the_same_node_or_at_its_partner() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn upload_resumes_inside_a_block_and_omits_the_eager_bytes_if_it_awaits_credit() {
+async fn upload_resumes_inside_a_block() {
     let fixture = Fixture::new(LARGE_DIMENSION);
     let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
-    for awaits_credit in [true, false] {
-        for offset in [50_000, 200_000, BLOCK_BYTES + 50_000] {
-            let submission = fixture.create_submission();
-            for byte_count in [offset - 1_000, offset] {
-                (fixture.upload_prefix(&submission, &submission.body, &node, byte_count)).await;
-            }
-            let body = GatedBody::new(&submission.body, usize::MAX);
-            (fixture
-                .call_node(&submission, &body, &node, awaits_credit)
-                .await)
-                .unwrap();
-            assert!(node.read_whole(&submission).unwrap() == submission.body);
-            // The sender reads up to one chunk beyond the eager bytes.
-            let max_repeated_count = match awaits_credit {
-                true => 0,
-                false => offset.min(EAGER_BYTES + 10_007),
-            };
-            let repeated_count = body.sent_count.load(SeqCst) + offset - submission.body.len();
-            assert!(
-                repeated_count <= max_repeated_count,
-                "{repeated_count} of {offset} bytes"
-            );
+    for offset in [50_000, 200_000, BLOCK_BYTES + 50_000] {
+        let submission = fixture.create_submission();
+        for byte_count in [offset - 1_000, offset] {
+            (fixture.upload_prefix(&submission, &submission.body, &node, byte_count)).await;
         }
+        let held_bytes = node.bodies.count_held_bytes(get_id(&submission));
+        assert_eq!(held_bytes, offset as u64);
+        let body = GatedBody::new(&submission.body, usize::MAX);
+        fixture.call_node(&submission, &body, &node).await.unwrap();
+        assert!(node.read_whole(&submission).unwrap() == submission.body);
+        assert_eq!(body.sent_count.load(SeqCst) + offset, submission.body.len());
     }
 }
 

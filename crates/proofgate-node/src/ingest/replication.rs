@@ -168,7 +168,6 @@ impl UploadPlan for CopyPlan {
             needs_verdict: holder_number
                 <= view.get_task(self.bodies.get_id().task).verdict_site_count as usize
                 || holder_number > view.get_copy_count(),
-            awaits_credit: false,
             ..self.upload.clone()
         };
         (upload, RecordReader::new(&self.bodies, &self.record))

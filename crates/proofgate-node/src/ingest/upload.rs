@@ -74,7 +74,7 @@ impl OpenUpload {
         } else {
             Origin::Node
         };
-        let transfer = Arc::new(Transfer::new(&upload, chunks));
+        let transfer = Arc::new(Transfer::new(chunks));
         let key = ingest.transfers.add_transfer(ListedTransfer {
             submission: id,
             origin,
