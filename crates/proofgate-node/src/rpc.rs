@@ -135,6 +135,8 @@ pub struct IngestLoad {
     pub is_backlogged: bool,
     /// The open uploads from banks.
     pub uploads: Vec<UploadProgress>,
+    /// The unfinished uploads whose connections have closed, each with the milliseconds since its last byte.
+    pub closed_uploads: Vec<(SubmissionId, u32)>,
     /// The number of bodies that banks have sent to this process in full.
     pub completed_upload_count: u64,
     /// The latest polls of the banks whose bodies are missing.

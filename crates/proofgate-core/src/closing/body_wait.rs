@@ -115,6 +115,11 @@ impl BodyWait {
             lease.record_uploads(&uploads.remove(id).unwrap_or_default(), elapsed, terms);
         }
         for node in &health.nodes {
+            for (id, idle_ms) in &node.closed_uploads {
+                if let Some((lease, _)) = self.bodies.get_mut(id) {
+                    lease.record_closed_upload(node, *idle_ms);
+                }
+            }
             for poll in &node.bank_polls {
                 if let Some((lease, _)) = self.bodies.get_mut(&poll.submission) {
                     lease.record_poll(node, poll);

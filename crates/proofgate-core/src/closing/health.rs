@@ -43,6 +43,8 @@ pub struct NodeHealth {
     pub is_upload_target: bool,
     /// The uploads from banks that the node has open.
     pub uploads: Vec<UploadProgress>,
+    /// The unfinished uploads whose connections have closed, each with the milliseconds since its last byte.
+    pub closed_uploads: Vec<(SubmissionId, u32)>,
     /// The number of whole bodies that this incarnation has received. A bank counts once per round.
     pub completed_upload_count: u64,
     /// The latest poll that this coordinator has received for each missing body.

@@ -146,6 +146,14 @@ impl Lease {
         self.silence = self.silence.min(to_duration(poll.age_ms) + node.silence);
     }
 
+    /// Records an upload that has closed at `node`, which an earlier leader may have been the only one to see.
+    pub fn record_closed_upload(&mut self, node: &NodeHealth, idle_ms: u32) {
+        let age = to_duration(idle_ms) + node.silence;
+        if (self.last_byte).is_none_or(|known| age + STALL_TIMEOUT < known.age) {
+            self.last_byte = Some(LastByte::new(node, age));
+        }
+    }
+
     /// Records the `uploads` that are open after a tick of length `elapsed`.
     pub fn record_uploads(
         &mut self,

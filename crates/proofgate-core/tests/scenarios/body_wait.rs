@@ -519,24 +519,31 @@ fn silence_that_the_leader_has_caused_raises_an_alarm_only_if_it_lasts() {
     }
 }
 
-/// The connections of the uploads have closed, so no node lists them.
 #[test]
-#[should_panic(expected = "known issue: a new leader does not await a shared outage")]
-fn known_issue_new_leader_awaits_three_banks_whose_uploads_no_node_lists() {
-    let mut scenario = Scenario::start(1_000);
-    for bank in [3, 4] {
-        let other = scenario.cluster.prepare_valid(bank);
-        scenario.cluster.submit(&other);
-        report_round_trip(&mut scenario.leader, &other, 0);
+fn new_leader_awaits_closed_uploads_only_if_they_fell_silent_together() {
+    for (gap_ms, is_shared) in [(0, true), (2_000, false)] {
+        let mut scenario = Scenario::start(1_000);
+        let mut ids = vec![get_id(&scenario.submission)];
+        for bank in [3, 4] {
+            let other = scenario.cluster.prepare_valid(bank);
+            scenario.cluster.submit(&other);
+            report_round_trip(&mut scenario.leader, &other, 0);
+            ids.push(get_id(&other));
+        }
+        scenario.leader.run_for(&mut scenario.cluster, 10_000);
+        let last_tick_at = scenario.leader.now - QUIET_TICK_INTERVAL;
+        scenario.leader.driver = RoundDriver::take_over(last_tick_at);
+        let waited_ms = scenario.wait_for_refusal(|leader, now_ms| {
+            let idle_times = (0..).map(|index| now_ms as u32 - 2_000 - index * gap_ms);
+            let uploads = ids.iter().copied().zip(idle_times);
+            leader.get_node(get_ingest(2)).closed_uploads = uploads.collect();
+            None
+        });
+        match is_shared {
+            true => scenario.assert_whole_window(waited_ms),
+            false => assert_eq!(waited_ms, 1_000),
+        }
     }
-    scenario.leader.run_for(&mut scenario.cluster, 10_000);
-    let last_tick_at = scenario.leader.now - QUIET_TICK_INTERVAL;
-    scenario.leader.driver = RoundDriver::take_over(last_tick_at);
-    let window_ms = scenario.cluster.get_round().clock.get_body_window_ms();
-    assert!(
-        scenario.wait_for_refusal(|_, _| None) >= window_ms,
-        "known issue: a new leader does not await a shared outage"
-    );
 }
 
 #[test]

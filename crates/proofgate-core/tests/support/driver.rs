@@ -19,6 +19,7 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         is_drained: false,
         is_upload_target: true,
         uploads: Vec::new(),
+        closed_uploads: Vec::new(),
         completed_upload_count: 0,
         bank_polls: Vec::new(),
     };

@@ -21,6 +21,12 @@ pub(super) fn limit_entries<T>(mut entries: Vec<T>, get_bank: impl Fn(&T) -> Ban
     entries
 }
 
+/// Keeps as many of the `closed` uploads as fit beside `open_count` open ones, whose entries are longer.
+pub(super) fn limit_closed_uploads<T>(mut closed: Vec<T>, open_count: usize) -> Vec<T> {
+    closed.truncate(MAX_ENTRY_COUNT.saturating_sub(open_count));
+    closed
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::HashSet;

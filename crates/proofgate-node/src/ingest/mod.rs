@@ -7,6 +7,7 @@ mod batches;
 mod disk_space;
 mod header_entry;
 mod heartbeat_limit;
+mod last_bytes;
 mod link_test;
 mod partial_sum;
 mod proof_queue;
@@ -37,9 +38,17 @@ pub(crate) use self::{
     reports::log_batches,
 };
 use self::{
-    bank_polls::BankPolls, batches::Batches, disk_space::DiskSpace, header_entry::WaitingHeaders,
-    heartbeat_limit::limit_entries, proof_queue::ProofQueue, replication::PartnerLinks,
-    reports::SignedReports, transfers::Transfers, unreachable::UnreachableNodes,
+    bank_polls::BankPolls,
+    batches::Batches,
+    disk_space::DiskSpace,
+    header_entry::WaitingHeaders,
+    heartbeat_limit::{limit_closed_uploads, limit_entries},
+    last_bytes::LastBytes,
+    proof_queue::ProofQueue,
+    replication::PartnerLinks,
+    reports::SignedReports,
+    transfers::Transfers,
+    unreachable::UnreachableNodes,
     upload_queue::UploadQueue,
 };
 use crate::{
@@ -115,6 +124,7 @@ pub(crate) struct Ingest {
     batches: Batches,
     headers: WaitingHeaders,
     transfers: Transfers,
+    last_bytes: LastBytes,
     upload_queue: UploadQueue,
     pub bank_polls: BankPolls,
     unreachable_nodes: UnreachableNodes,
@@ -147,6 +157,7 @@ impl Ingest {
             batches: Batches::default(),
             headers: WaitingHeaders::default(),
             transfers: Transfers::default(),
+            last_bytes: LastBytes::default(),
             upload_queue: UploadQueue::default(),
             bank_polls: BankPolls::default(),
             unreachable_nodes: UnreachableNodes::default(),
@@ -181,7 +192,11 @@ impl Ingest {
     pub fn get_load(&self) -> IngestLoad {
         let (uploads, has_backlog) = self.transfers.sample_uploads();
         let copy_delays = (self.partners.state.lock()).list_delays(Instant::now().into());
+        let received = self.leader_connection.get_state();
+        let closed =
+            (self.last_bytes).list_closed(&uploads, |it| received.find_round(it).is_some());
         IngestLoad {
+            closed_uploads: limit_closed_uploads(closed, uploads.len()),
             address: self.address.clone(),
             raft_id: self.replica.get().map(|replica| replica.get_raft_id()),
             upload_count: self.transfers.count_open(),

@@ -80,6 +80,9 @@ impl OpenUpload {
             origin,
             transfer: transfer.clone(),
         });
+        if is_from_bank {
+            ingest.last_bytes.add_upload(header.get_round_id(), id);
+        }
         if upload.length > EAGER_BYTES as u64 {
             ingest.leader_connection.end_quiet_interval();
             ingest.upload_queue.start_measuring();
@@ -231,6 +234,7 @@ impl OpenUpload {
             if is_new {
                 (ingest.node.monitor.metrics).record_upload(bodies.get_body_length());
             }
+            (ingest.last_bytes).remove_upload(header.statement.get_round_id(), self.id.bank);
             (ingest.transfers).record_completion(self.id.bank, header.statement.get_round_id());
             (ingest.unreachable_nodes).record_upload(
                 &self.upload,

@@ -403,6 +403,36 @@ async fn shared_outage_is_awaited_after_a_change_of_the_leader() {
     assert!(results.iter().all(Result::is_ok), "{results:?}");
 }
 
+#[tokio::test]
+async fn shared_outage_whose_connections_have_closed_is_awaited_by_a_new_leader() {
+    let mut setup = create_setup(120_000, 4);
+    setup.settings.min_upload_rate = 10_000;
+    let cluster = Cluster::start(setup).await;
+    let round = cluster.open_round().await;
+    let banks = join_all((1..=7).map(|id| LinkedBank::prepare(&cluster, id))).await;
+    join_all(banks.iter().map(LinkedBank::wait_for_ingest_targets)).await;
+    join_all(banks.iter().map(|bank| bank.schedule_outage(50))).await;
+    tokio::select! {
+        _ = join_all(banks.iter().map(|bank| bank.bank.send(&bank.prepared))) => panic!("no outage"),
+        _ = async {
+            start_clock(&cluster).await;
+            cluster.wait_for_alarm("uploads_silent", None).await
+        } => {}
+    }
+    // Dropping a link closes its connections.
+    let submissions = Vec::from_iter(banks.into_iter().map(|bank| bank.prepared));
+    round.wait_for_phase(Phase::Closed).await;
+    cluster.kill_nodes(&[cluster.wait_for_leader().await]);
+    cluster.wait_for_leader().await;
+    sleep(Duration::from_secs(6)).await;
+    let sends = (1..).zip(&submissions).map(async |(id, prepared)| {
+        let bank = cluster.nodes.open_bank(proofgate_core::BankId(id)).unwrap();
+        bank.send(prepared).await
+    });
+    let results = join_all(sends).await;
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+}
+
 /// The bank's polls stand for those between its calls to failed nodes, which take twice the silence limit.
 #[tokio::test]
 async fn bank_that_polls_is_awaited_although_no_byte_of_its_body_arrives() {

@@ -147,6 +147,7 @@ impl Pool {
                 is_drained: view.find_ingest(node).is_some_and(|it| it.is_drained),
                 is_upload_target: upload_targets.contains(&node),
                 uploads: load.uploads.clone(),
+                closed_uploads: load.closed_uploads.clone(),
                 completed_upload_count: load.completed_upload_count,
                 bank_polls: load.bank_polls.clone(),
             })
