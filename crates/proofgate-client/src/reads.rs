@@ -340,7 +340,7 @@ impl Session {
             .await?
         {
             Err(Refusal::RoundAborted { .. }) => Err(Error::NotFound(format!(
-                "an eviction aborted round {round}, and no coordinator holds its announcement; the round applied no update, and the audit of any later round verifies its certificate"
+                "an eviction aborted round {round}, and no coordinator holds its announcement; the round applied no update, and `audit verify-export` verifies its certificate"
             ))),
             answer => Ok(answer?),
         }

@@ -56,7 +56,7 @@ pub use model_update::{InputEvidence, ModelUpdate};
 pub use normalization::{Moments, Normalization, Spread};
 pub use optimizer_state::OptimizerState;
 pub use plan::{MAX_COORDINATE_BOUND, Optimizer, ReportPlan, STEP_BITS, SegmentPlan, TrainingPlan};
-pub use profile::{GainRule, NormSummary, RiseLimit, UpdateProfile};
+pub use profile::{GainRule, NormSummary, RiseLimit, UpdateProfile, WARM_UP_ROUND_COUNT};
 pub use quantization::{ClipReport, QuantizedUpdate, quantize};
 pub use report::{Evaluation, RoundReport, evaluate_aggregate};
 pub use safetensors::Dtype;

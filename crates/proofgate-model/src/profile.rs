@@ -14,7 +14,7 @@ use crate::{Model, NormBin};
 pub(crate) const INITIAL_BOUND_FRACTION: f64 = 0.125;
 
 /// In this many first rounds of a model, bounds rise without limit, variances fall freely, and the default momentum is 0.
-pub(crate) const WARM_UP_ROUND_COUNT: u64 = 3;
+pub const WARM_UP_ROUND_COUNT: u64 = 3;
 
 /// The multiple of the median of the banks' largest codes that the bound on the statistics follows.
 pub(crate) const STATISTICS_MULTIPLE: f64 = 3.0;

@@ -182,7 +182,7 @@ fn print_report(report: &AuditReport) -> anyhow::Result<()> {
         round, model_hash, ..
     } = report;
     print_line(format_args!(
-        "verified: the chain of certificates up to round {round}"
+        "verified: the certificate of round {round}, and the earlier ones on which it depends"
     ))?;
     match report.verified_order_count {
         0 => print_line(

@@ -32,7 +32,7 @@ pub struct AuditBundle {
     pub committee_changes: Vec<Endorsed<Committee>>,
     /// The operators' chain, oldest order first.
     pub orders: Vec<Arc<Signed<Order>>>,
-    /// The certificates from round 1 to the audited round.
+    /// The [excerpt](proofgate_core::state::select_excerpt) of the certificates that ends with the audited round, or more.
     pub certificates: Vec<Arc<Endorsed<Certificate>>>,
     /// The announcement of the audited round.
     pub announcement: Arc<Endorsed<Announcement>>,

@@ -11,8 +11,9 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofgate_core::{
-    Announcement, Charter, Endorsed, Header, Participants, Publication, RoundResult, Signed,
-    state::{Operation, Order},
+    Announcement, Certificate, Charter, Endorsed, Header, Participants, Publication, RoundResult,
+    Signed,
+    state::{MissingCertificate, Operation, Order, RECENT_CERTIFICATE_COUNT, select_excerpt},
 };
 use proofgate_proof::Parameters;
 use proofgate_proto::bank::{ListOrders, ReadProof};
@@ -47,7 +48,8 @@ impl Session {
             )));
         }
         let announcement = self.get_announcement(round).await?;
-        let certificates = self.list_certificates(1, round).await?;
+        let orders = self.list_orders().await?;
+        let certificates = self.fetch_excerpt(&orders, round).await?;
         let mut data = None;
         if let Some(RoundResult::Published(publication)) = certificates
             .last()
@@ -65,11 +67,31 @@ impl Session {
         let committee_changes = self.get_committees().get_changes_after(0).to_vec();
         Ok(AuditBundle {
             committee_changes,
-            orders: self.list_orders().await?,
+            orders,
             certificates,
             announcement,
             publication: data,
         })
+    }
+
+    /// Downloads the certificates that the audit of the ended `round` reads.
+    async fn fetch_excerpt(
+        &self,
+        orders: &[Arc<Signed<Order>>],
+        round: u64,
+    ) -> Result<Vec<Arc<Endorsed<Certificate>>>, Error> {
+        let mut certificates = Vec::new();
+        loop {
+            let missing = match select_excerpt(orders, &certificates, round) {
+                Ok(excerpt) => return Ok(excerpt),
+                Err(MissingCertificate(missing)) => missing,
+            };
+            let first_round = missing.saturating_sub(RECENT_CERTIFICATE_COUNT);
+            let last_round = round.min(missing.saturating_add(RECENT_CERTIFICATE_COUNT));
+            certificates.extend(self.list_certificates(first_round, last_round).await?);
+            certificates.sort_by_key(|signed| signed.statement.round);
+            certificates.dedup_by_key(|signed| signed.statement.round);
+        }
     }
 
     /// Downloads the inputs of a round's server step, without the proofs.

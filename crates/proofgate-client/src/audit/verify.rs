@@ -7,7 +7,10 @@ use proofgate_core::{
     Announcement, BankId, BlobRef, Certificate, Committee, CommitteeChain, Consortium, Digest,
     Endorsed, Participant, Participants, Publication, Receipt, RoundResult, Signed, Statement,
     WeightClasses,
-    state::{Order, RoundOrders, derive_model_round, find_due_replacement},
+    state::{
+        MissingCertificate, Order, RoundOrders, derive_model_round, find_certificate,
+        find_due_replacement, select_excerpt,
+    },
 };
 use proofgate_model::{Model, OptimizerState, TrainingSettings};
 use proofgate_proof::{Aggregate, CommitmentSum, Multiplier, RoundContext, verify_bounds};
@@ -23,7 +26,7 @@ use crate::{chain::is_successor, delivery::derive_state};
 /// What a successful audit has established.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct AuditReport {
-    /// The audited round. The chain of certificates is verified from round 1 to it.
+    /// The audited round.
     pub round: u64,
     /// Whether the round was published, and with how many participants, or aborted.
     pub result: RoundResult,
@@ -60,7 +63,10 @@ pub fn verify_with_certificates(
     verified: &[Arc<Endorsed<Certificate>>],
 ) -> Result<AuditReport, AuditError> {
     let (changes, certificates) = (&bundle.committee_changes, &bundle.certificates);
-    let committees = verify_new_certificates(consortium, changes, certificates, verified)?;
+    let committees = verify_excerpt(consortium, changes, certificates, verified)?;
+    let last_round = certificates.last().map_or(0, |last| last.statement.round);
+    select_excerpt(&bundle.orders, certificates, last_round)
+        .map_err(|missing| describe_gap(certificates, missing))?;
     let certificate = verify_announcement(&committees, bundle)?;
     let (round, announcement) = (certificate.round, &bundle.announcement.statement);
     if let Some(receipt) = receipt {
@@ -170,12 +176,11 @@ pub fn verify_replacements(
         let ordered = (orders.get(..=replacement.order_index as usize))
             .and_then(|orders| find_due_replacement(orders, earlier));
         // No certificate names the initial model.
-        let is_restored = (replacement
-            .source_round
-            .and_then(|round| round.checked_sub(1)))
-        .is_none_or(|source| {
-            (earlier.get(source as usize)).is_some_and(|source| source.statement.state == state)
-        });
+        let is_restored =
+            (replacement.source_round.filter(|&round| round > 0)).is_none_or(|round| {
+                find_certificate(earlier, round)
+                    .is_some_and(|source| source.statement.state == state)
+            });
         let round = signed.statement.round;
         check_condition(
             ordered == Some((replacement, state)) && is_restored,
@@ -220,10 +225,30 @@ pub fn verify_certificates(
     committee_changes: &[Endorsed<Committee>],
     certificates: &[Arc<Endorsed<Certificate>>],
 ) -> Result<CommitteeChain, AuditError> {
-    verify_new_certificates(consortium, committee_changes, certificates, &[])
+    let committees = verify_excerpt(consortium, committee_changes, certificates, &[])?;
+    match (1..)
+        .zip(certificates)
+        .find(|(round, signed)| signed.statement.round != *round)
+    {
+        Some((round, _)) => Err(describe_gap(certificates, MissingCertificate(round))),
+        None => Ok(committees),
+    }
 }
 
-fn verify_new_certificates(
+/// Names the neighbors of a gap that a later one of `certificates` follows.
+fn describe_gap(
+    certificates: &[Arc<Endorsed<Certificate>>],
+    MissingCertificate(missing): MissingCertificate,
+) -> AuditError {
+    let mut rounds = certificates.iter().map(|signed| signed.statement.round);
+    AuditError::BrokenChain {
+        previous_round: rounds.clone().rfind(|&round| round < missing).unwrap_or(0),
+        round: rounds.find(|&round| round > missing).unwrap_or(missing),
+    }
+}
+
+/// Does the same as [`verify_certificates`], but allows gaps.
+fn verify_excerpt(
     consortium: &Consortium,
     committee_changes: &[Endorsed<Committee>],
     certificates: &[Arc<Endorsed<Certificate>>],
@@ -237,34 +262,30 @@ fn verify_new_certificates(
             .map_err(|cause| AuditError::InvalidCommitteeChange { version, cause })?;
     }
     // The last one is always checked, since its committee must be among those of the caller.
-    let pairs = certificates
-        .iter()
-        .zip(verified)
-        .take(certificates.len().saturating_sub(1));
-    let (known, certificates) = certificates.split_at(
-        pairs
-            .take_while(|(found, verified)| found == verified)
-            .count(),
-    );
-    let mut last = known.last().map(|signed| &signed.statement);
-    for certificate in certificates {
-        let Certificate {
-            round,
-            previous_certificate,
-            ..
-        } = certificate.statement;
-        committees
-            .verify_certificate(certificate)
-            .map_err(|cause| AuditError::InvalidCertificate { round, cause })?;
-        let previous_round = last.map_or(0, |last| last.round);
+    let is_known = |signed: &Arc<Endorsed<Certificate>>| {
+        find_certificate(verified, signed.statement.round) == Some(signed)
+            && Some(signed) != certificates.last()
+    };
+    let failure = certificates.par_iter().find_map_first(|signed| {
+        let cause = (!is_known(signed))
+            .then(|| committees.verify_certificate(signed))?
+            .err()?;
+        let round = signed.statement.round;
+        Some(AuditError::InvalidCertificate { round, cause })
+    });
+    failure.map_or(Ok(()), Err)?;
+    let mut last: Option<&Certificate> = None;
+    for certificate in certificates.iter().map(|signed| &signed.statement) {
+        let (round, previous_round) = (certificate.round, last.map_or(0, |last| last.round));
         check_condition(
-            is_successor(round, previous_certificate, last),
+            round.saturating_sub(previous_round) > 1
+                || is_successor(round, certificate.previous_certificate, last),
             AuditError::BrokenChain {
                 round,
                 previous_round,
             },
         )?;
-        last = Some(&certificate.statement);
+        last = Some(certificate);
     }
     Ok(committees)
 }

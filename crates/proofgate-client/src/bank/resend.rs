@@ -152,8 +152,11 @@ impl Search {
                 continue;
             };
             let stored = store.read_update_digests(submission)?;
-            let has_sent_record = stored.is_some_and(|it| it.without_metrics.is_some());
-            if !has_sent_record && self.fingerprint.is_match(stored, clipping) {
+            // This update has a record that names its model, and so has every later one.
+            if stored.is_some_and(|it| it.without_metrics.is_some()) {
+                break;
+            }
+            if self.fingerprint.is_match(stored, clipping) {
                 rounds.push((round, false));
             }
         }

@@ -27,6 +27,7 @@ mod cluster_state;
 mod command;
 mod endorsement;
 mod evidence;
+mod excerpt;
 #[cfg(feature = "dishonest")]
 #[allow(
     clippy::expect_used,
@@ -80,6 +81,7 @@ pub use checkpoint_policy::CheckpointPolicy;
 pub use clock::{ExtensionCause, RoundClock, Tick};
 pub use cluster_state::ClusterState;
 pub use command::{Command, ExpiredBodies, Fold, Readiness, RoundCommand};
+pub use excerpt::{MissingCertificate, RECENT_CERTIFICATE_COUNT, find_certificate, select_excerpt};
 pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
 pub use matches::MatchedClaims;
 use operate::OrderRules;

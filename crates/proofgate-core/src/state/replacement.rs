@@ -23,10 +23,12 @@ pub fn find_due_replacement(
         _ => None,
     };
     let (order_index, operator, change) = orders.iter().enumerate().rev().find_map(find_change)?;
-    let later = certificates.get(usize::try_from(change.ended_round).ok()?..)?;
-    let mut certified = later
-        .iter()
-        .filter_map(|signed| signed.statement.get_replacement());
+    let statements = certificates.iter().rev().map(|signed| &signed.statement);
+    if certificates.last().map_or(0, |last| last.statement.round) < change.ended_round {
+        return None;
+    }
+    let later = statements.take_while(|certificate| certificate.round > change.ended_round);
+    let mut certified = later.filter_map(Certificate::get_replacement);
     let replacement = Replacement {
         operator,
         order_index,

@@ -9,6 +9,7 @@ mod clock;
 mod closing;
 mod congestion;
 mod evidence;
+mod excerpts;
 mod finalization;
 mod folding;
 mod forks;

@@ -12,7 +12,7 @@ use proofgate_client::{
 };
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Consortium, Digest, Endorsed, ModelState,
-    state::{Operation, find_due_replacement},
+    state::{Operation, find_due_replacement, select_excerpt},
 };
 
 use super::{layout::*, read::find_initial_state, source::Source};
@@ -318,10 +318,12 @@ impl<'a, S: Source> RoundFiles<'a, S> {
             }
         }
         if is_new || (needs_proofs && data.proofs.is_some()) {
+            let orders = retained.chain.get_orders();
+            let excerpt = select_excerpt(orders, &retained.certificates, round);
             let bundle = AuditBundle {
                 committee_changes: retained.committees.get_changes_after(0).to_vec(),
-                orders: retained.chain.get_orders().to_vec(),
-                certificates: retained.certificates[..round as usize].to_vec(),
+                orders: orders.to_vec(),
+                certificates: excerpt.expect("the chain has no gap"),
                 announcement: announcement.clone(),
                 publication: Some(data),
             };

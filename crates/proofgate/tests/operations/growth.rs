@@ -97,16 +97,21 @@ async fn audits_exports_and_a_rejoin_work_after_many_rounds() {
     run_timed("proofgate operator evict coordinator-9 --non-member");
     bank.get_session().get_round().await.unwrap();
     session.get_round().await.unwrap();
-    for value in [0.2, 0.3] {
+    // Until the warm-up of three publications has ended, a bundle needs every certificate.
+    run_round(0.2).await;
+    run_round(0.3).await;
+    for value in [0.4, 0.5] {
         run_round(value).await;
         run_timed("proofgate operator export --output export");
     }
     run_timed("proofgate audit verify-export export --consortium ../consortium.toml");
     run_timed("proofgate audit fetch --output round.audit");
     run_timed("proofgate audit verify round.audit --consortium ../consortium.toml");
+    let bundle = session.fetch_audit_bundle(None, false).await.unwrap();
+    assert_eq!(bundle.certificates.len(), 100);
     println!(
         "{}",
-        shell.run_script("du -h round.audit export/certificates.json")
+        shell.run_script("du -h round.audit export/certificates.json export/audits/*")
     );
 
     let (node, start) = (parse_principal("coordinator-1"), Instant::now());
