@@ -22,6 +22,7 @@ from proofgate.errors import (
     ServiceTimeoutError,
 )
 from proofgate.model import Model, write_initial_model
+from proofgate.reader import PromotedModel, Reader
 
 __all__ = [
     "AlreadySubmittedError",
@@ -33,6 +34,8 @@ __all__ = [
     "Model",
     "OutcomeUnknownError",
     "ProofgateError",
+    "PromotedModel",
+    "Reader",
     "Receipt",
     "RefusedError",
     "Report",

@@ -6,6 +6,7 @@ mod errors;
 mod identity;
 mod logging;
 mod model;
+mod reader;
 mod runtime;
 
 #[pyo3::pymodule]
@@ -17,6 +18,7 @@ mod _native {
         identity::{create_signing_request, describe_identity, install_certificate},
         logging::await_logging_threads,
         model::Model,
+        reader::{PromotedModel, Reader},
     };
 
     #[pymodule_export]

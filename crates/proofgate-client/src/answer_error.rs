@@ -56,6 +56,10 @@ pub(crate) enum AnswerError {
     WrongModel(Digest),
     #[error("it has no certificate of round {0}")]
     MissingCertificate(u64),
+    #[error(
+        "the promotion is not that of the tag {0:?}, as a member of the latest committee signs it"
+    )]
+    WrongPromotion(String),
     #[error("it adds no signature to the charter")]
     NoNewSignature,
 }

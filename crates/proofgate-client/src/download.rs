@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use proofgate_core::{BlobRef, Committee};
+use proofgate_core::{BlobRef, Committee, Role};
 use proofgate_dataplane::blob::{BLOB_CHUNK_BYTES, BlobDownload, OpeningStream};
 use proofgate_model::Model;
 use proofgate_proto::bank::MAX_INLINE_MODEL_BYTES;
@@ -153,8 +153,11 @@ impl Session {
             self.check_served(download, blob)?;
             sleep(compute_backoff(failure_count)).await;
             failure_count += 1;
-            if let Ok(info) = timeout(SOURCE_LIST_TIMEOUT, self.get_round()).await {
-                sources = info?.sources;
+            match timeout(SOURCE_LIST_TIMEOUT, self.get_round()).await {
+                // A reader may not ask for the round.
+                Ok(Err(_)) if self.0.identity.get_principal().role == Role::Operator => {}
+                Ok(info) => sources = info?.sources,
+                Err(_) => {}
             }
             let cause = format!("cannot download blob {}: {}", blob.hash, status.message());
             self.record_cause(cause);

@@ -197,10 +197,23 @@ impl Session {
         request: R,
         schedule: Schedule<'_>,
     ) -> Result<R::Response, Error> {
+        let agreeing = self.collect_agreeing(request, schedule, |_, _| Ok(()), PartialEq::eq);
+        Ok(agreeing.await?.swap_remove(0))
+    }
+
+    /// Returns the responses of a majority that pass `check`, and for each pair of which `is_equal` holds.
+    pub(crate) async fn collect_agreeing<R: Request>(
+        &self,
+        request: R,
+        schedule: Schedule<'_>,
+        check: impl Fn(&Endpoint, &R::Response) -> Result<(), AnswerError> + Sync,
+        is_equal: fn(&R::Response, &R::Response) -> bool,
+    ) -> Result<Vec<R::Response>, Error> {
         loop {
+            let collect = self.collect_majority(&request, schedule, &check, is_equal);
             // A replaced member stops, and the others of its committee may then be no majority.
             tokio::select! {
-                response = Box::pin(self.collect_majority(&request, schedule)) => return response,
+                responses = Box::pin(collect) => return responses,
                 () = Box::pin(self.wait_for_committee_change()) => {}
             }
         }
@@ -215,11 +228,13 @@ impl Session {
         }
     }
 
-    async fn collect_majority<R: Request<Response: PartialEq>>(
+    async fn collect_majority<R: Request>(
         &self,
         request: &R,
         schedule: Schedule<'_>,
-    ) -> Result<R::Response, Error> {
+        check: &(impl Fn(&Endpoint, &R::Response) -> Result<(), AnswerError> + Sync),
+        is_equal: fn(&R::Response, &R::Response) -> bool,
+    ) -> Result<Vec<R::Response>, Error> {
         let coordinators = self.list_coordinators(None);
         let majority = Committee::compute_majority(coordinators.len());
         let polls = coordinators.iter().map(|(index, endpoint)| {
@@ -227,7 +242,8 @@ impl Session {
                 if let Some(failure_count) = attempt_count.checked_sub(1) {
                     sleep(schedule.hedge_delay / 4 + compute_backoff(failure_count)).await;
                 }
-                let result = self.attempt_call(endpoint, request, schedule, &|_| Ok(()));
+                let check = |response: &R::Response| check(endpoint, response);
+                let result = self.attempt_call(endpoint, request, schedule, &check);
                 Some(((*index, result.await), attempt_count + 1))
             };
             stream::unfold(0, poll).boxed()
@@ -248,9 +264,10 @@ impl Session {
                     _ => continue,
                 };
                 latest.remove(&index);
-                let equal_count = latest.values().filter(|&other| *other == response).count();
+                let equal_count = latest.values().filter(|it| is_equal(it, &response)).count();
                 if equal_count + 1 >= majority {
-                    return Ok(response);
+                    latest.retain(|_, other| is_equal(other, &response));
+                    return Ok([response].into_iter().chain(latest.into_values()).collect());
                 }
                 if equal_count < latest.len() {
                     self.record_cause(format!("the answers to {} differ", R::PATH));

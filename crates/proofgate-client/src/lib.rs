@@ -37,6 +37,7 @@ mod fingerprint;
 mod observation;
 mod operator;
 mod output_file;
+mod promotion;
 mod reads;
 mod receipt_file;
 mod refusal;
@@ -58,8 +59,12 @@ pub use bank::Bank;
 pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeouts};
 pub use error::Error;
 pub use observation::{Answer, Observation, Observer};
-pub use operator::{EvictionOptions, Operator, Proposals, ReplacementProgress, RetainedData};
+pub use operator::{
+    EvictionOptions, ModelFiles, Operator, Proposals, ReplacementProgress, RetainedData,
+    get_model_files,
+};
 pub use output_file::write_output_file;
+pub use promotion::{PromotedModel, SignedPromotion};
 pub use reads::CertifiedRound;
 pub use receipt_file::{ReceiptFile, read_receipt};
 pub use refusal::{RefusalError, SignedRefusal, read_refusal};

@@ -8,9 +8,9 @@ mod retained;
 mod status;
 
 use proofgate_core::{
-    Charter, CoordinatorId, Digest, Endorsed, OperatorKey, Principal, Registration, Role,
-    RoundSettings, Signed, Statement,
-    state::{Operation, OrderedState, Upgrade},
+    Charter, CoordinatorId, Digest, Endorsed, ModelState, OperatorKey, Principal, Registration,
+    Role, RoundSettings, Signed, Statement,
+    state::{Operation, OrderedState, Promotion, Upgrade},
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
@@ -19,7 +19,10 @@ use proofgate_proto::{
 };
 
 pub use self::{
-    approvals::Proposals, eviction::EvictionOptions, replacement::ReplacementProgress,
+    approvals::Proposals,
+    eviction::EvictionOptions,
+    orders::{ModelFiles, get_model_files},
+    replacement::ReplacementProgress,
     retained::RetainedData,
 };
 use crate::{Error, OperatorConfig, Session, answer_error::AnswerError, failover::Schedule};
@@ -158,10 +161,32 @@ impl Operator {
         optimizer_state: &OptimizerState,
     ) -> Result<(), Error> {
         let operation = Operation::from_model(model, optimizer_state)?;
-        (self
-            .send_model(operation, None, model, optimizer_state)
-            .await)
-            .map(drop)
+        let find_files = |_| Ok(get_model_files(model, optimizer_state));
+        (self.send_model(operation, None, find_files).await).map(drop)
+    }
+
+    /// Returns the promotion of the model after `round` to `tag`. Round 0 is the initial model.
+    pub async fn create_promotion(&self, round: u64, tag: &str) -> Result<Promotion, Error> {
+        Promotion::check_tag(tag).map_err(|error| Error::OperationRefused(error.to_string()))?;
+        Ok(Promotion {
+            tag: tag.to_owned(),
+            source_cluster: self.0.get_committees().get_latest().cluster_id,
+            round,
+            state: self.get_certified_state(round).await?.0,
+        })
+    }
+
+    /// Does the same as [`Self::operate`] for any operation. If that names a model which the cluster lacks, it is
+    /// taken from `find_files`.
+    pub async fn operate_with_files(
+        &self,
+        operation: Operation,
+        find_files: impl Fn(ModelState) -> Result<ModelFiles, Error>,
+    ) -> Result<(), Error> {
+        match operation.find_model() {
+            Some(_) => (self.send_model(operation, None, find_files).await).map(drop),
+            None => self.operate(operation).await,
+        }
     }
 
     /// Returns the result of the operators' chain on which a majority agrees.

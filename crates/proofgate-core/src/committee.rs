@@ -230,7 +230,7 @@ impl CommitteeChain {
         endorsed.verify(self.get_for_round(round))
     }
 
-    fn check_cluster(&self, found: Digest) -> Result<(), SignatureError> {
+    pub(crate) fn check_cluster(&self, found: Digest) -> Result<(), SignatureError> {
         let expected = self.founding.cluster_id;
         if found == expected {
             Ok(())

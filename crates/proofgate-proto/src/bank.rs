@@ -11,7 +11,7 @@ use proofgate_core::{
     Outcome, Refusal, RefusalNotice, RoundId, Signed, SubmissionId,
     decision::MAX_STATEMENT_BYTES,
     state::MAX_COMMITMENT_MESSAGE_BYTES,
-    state::{Order, Phase},
+    state::{Order, Phase, PromotionRecord},
 };
 pub use proofgate_model::MAX_INLINE_MODEL_BYTES;
 use proofgate_transport::Endpoint;
@@ -49,6 +49,7 @@ define_rpcs! {
     ListCertificates -> Vec<Arc<Endorsed<Certificate>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 4 * MIB;
     ListOrders -> Vec<Arc<Signed<Order>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 128 * MIB;
     GetAnnouncement -> Result<Arc<Endorsed<Announcement>>, Refusal>, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
+    GetPromotion -> PromotionAnswer, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
     Upload -> UploadStatus, [Bank, Ingest, Coordinator], SMALL_MESSAGE_BYTES, 2 * MAX_STATEMENT_BYTES;
     ReadBlob -> (), [Bank, Operator, Ingest, Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     SubscribeToResult -> Arc<Endorsed<Certificate>>, [Bank], SMALL_MESSAGE_BYTES, MIB;
@@ -100,6 +101,30 @@ pub struct CurrentRound {
     pub silence_timeout_ms: u64,
     /// The time from the arrival of the request until `remaining_ms` was read. Release 0.3 leaves it out.
     pub waited_ms: Option<u64>,
+}
+
+/// Asks a coordinator to sign the latest promotion to a tag. This is a linearizable read.
+#[derive(Clone, Debug)]
+pub struct GetPromotion {
+    /// The tag.
+    pub tag: String,
+    /// Waits until the tag has had this many promotions.
+    pub min_number: u64,
+    /// Answers after this time in any case.
+    pub wait_ms: u32,
+    /// The version of the latest committee that the caller knows.
+    pub committee_version: u32,
+}
+
+/// The answer to [`GetPromotion`].
+#[derive(Clone, Debug)]
+pub struct PromotionAnswer {
+    /// The committee changes that the caller does not know yet.
+    pub committee_changes: Vec<Endorsed<Committee>>,
+    /// The latest promotion, if the tag has one.
+    pub record: Option<Signed<PromotionRecord>>,
+    /// Every node that serves [`ReadBlob`], best first.
+    pub sources: Vec<Endpoint>,
 }
 
 /// Logs a commitment ahead of its header.

@@ -13,6 +13,6 @@ mod verify;
 mod writer;
 
 pub use cluster::export_cluster;
-pub use read::{read_exported_model, read_restore_point};
+pub use read::{RestorePoint, find_exported_model, read_exported_model, read_restore_point};
 pub use salvage::SalvageOptions;
 pub use verify::verify_export;

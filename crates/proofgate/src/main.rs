@@ -61,7 +61,7 @@ enum Command {
     Status(status::StatusOptions),
     /// Check a bank's files, its route to every node and its link. A problem that would cost a round has exit status 1
     Doctor(doctor::DoctorOptions),
-    /// Download a certified model
+    /// Download a certified or a promoted model
     #[command(subcommand)]
     Model(model::ModelCommand),
     /// Prove and submit a bank's trained weights. A refusal has exit status 3

@@ -2,7 +2,8 @@
 
 mod actions;
 mod configure;
-mod listings;
+pub mod listings;
+mod model_sources;
 mod models;
 mod proposals;
 mod restore;
@@ -17,10 +18,12 @@ use proofgate_core::{
     state::{Operation, SignedProposal},
     text::restore_text,
 };
-use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{load_consortium, read_toml, weights::WeightSummary};
 
-use self::actions::{Action, check_sites, parse_coordinator, read_bank_keys, read_registrations};
+use self::{
+    actions::{Action, check_sites, parse_coordinator, read_bank_keys, read_registrations},
+    model_sources::ModelSources,
+};
 use crate::{
     client_options::ClientOptions,
     consortium::FloorOption,
@@ -91,6 +94,12 @@ enum OperatorCommand {
         #[arg(long)]
         json: bool,
     },
+    /// Print the promotions to each tag, oldest first
+    Promotions {
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
     /// Print every operator action with its time and its operator, oldest first
     Log {
         /// Print JSON
@@ -110,12 +119,14 @@ enum OperatorCommand {
 enum OrderCommand {
     /// Begin training in a new cluster: configure, enroll, load-model and resume
     Start(StartOptions),
-    /// Continue training in a new cluster from an export of a lost one: its latest model, its settings, its sizes and its checkpoint policy
+    /// Continue training in a new cluster from an export of a lost one: its latest model, settings, banks, revocations, readers and promotions
     Restore(restore::RestoreOptions),
     /// Set the initial model, or replace the model between two rounds. It may have other tensors
     LoadModel(models::LoadModelOptions),
     /// Restore the model, the optimizer state and the bounds after an earlier round, and abort the round in progress
     Rollback(models::RollbackOptions),
+    /// Give the model after a round a tag, for `model get --tag`, and keep it for the life of the cluster
+    Promote(models::PromoteOptions),
     /// List the rounds that `rollback` can restore, or change how many checkpoints are kept
     Checkpoints(models::CheckpointOptions),
     /// Change settings from the next round on, and print the changes. A key that the file lacks keeps its value, in a table too
@@ -141,8 +152,7 @@ enum OrderCommand {
 #[derive(Default)]
 struct Plan {
     operations: Vec<Operation>,
-    /// The model that an operation names.
-    model: Option<(Model, OptimizerState)>,
+    models: ModelSources,
     eviction: EvictionFlags,
 }
 
@@ -227,6 +237,9 @@ impl OperatorOptions {
                         print_line(format_args!("{node} at site {site} with key {key}"))
                     })
             }
+            OperatorCommand::Promotions { json } => {
+                listings::print_promotions(&operator, json).await
+            }
             OperatorCommand::Log { json } => {
                 let records = operator.get_administration().await?.operations;
                 if json {
@@ -252,6 +265,7 @@ impl OrderCommand {
             Self::Restore(options) => options.run(operator, client).await,
             Self::LoadModel(options) => options.run(operator).await,
             Self::Rollback(options) => options.run(operator).await,
+            Self::Promote(options) => options.plan(operator).await?.run(operator).await,
             Self::Checkpoints(options) => options.run(operator).await,
             Self::Configure(options) => options.run(operator).await,
             Self::Action(action) => {
@@ -288,9 +302,10 @@ impl OrderCommand {
         let mut plan = Plan::default();
         plan.operations = match self {
             Self::Start(options) => return options.plan(operator).await,
-            Self::Restore(options) => return options.plan(operator, client).await,
+            Self::Restore(options) => return Ok(options.plan(operator, client).await?.0),
             Self::LoadModel(options) => return options.plan(operator).await,
             Self::Rollback(options) => return options.plan(operator).await,
+            Self::Promote(options) => return options.plan(operator).await,
             Self::Checkpoints(options) => vec![options.create_operation(operator).await?],
             Self::Configure(options) => vec![Operation::Configure(options.plan(operator).await?)],
             Self::Action(action) => match action.into_operation(operator, client).await? {
@@ -311,6 +326,18 @@ impl OrderCommand {
             }
         };
         Ok(plan)
+    }
+}
+
+impl Plan {
+    /// Orders the operations without approvals.
+    async fn run(&self, operator: &Operator) -> anyhow::Result<()> {
+        for operation in &self.operations {
+            let find_files = |state| self.models.find_files(state);
+            (operator.operate_with_files(operation.clone(), find_files)).await?;
+            print_done(operation)?;
+        }
+        Ok(())
     }
 }
 
@@ -377,7 +404,7 @@ impl StartOptions {
         ]);
         Ok(Plan {
             operations: operations.collect(),
-            model: Some(model),
+            models: ModelSources::from_model(&model),
             ..Plan::default()
         })
     }

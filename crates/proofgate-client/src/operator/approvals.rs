@@ -7,10 +7,9 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
-    CoordinatorId, Digest, OperatorRole,
+    CoordinatorId, Digest, ModelState, OperatorRole,
     state::{AuthorityError, ClusterState, Operation, PROPOSAL_LIFETIME, SignedProposal},
 };
-use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
     get_endpoint,
     operator::{AddProposal, ListProposals},
@@ -18,7 +17,7 @@ use proofgate_proto::{
 use proofgate_transport::Rpc;
 use tokio::time::{Instant, timeout_at};
 
-use super::{Operator, get_unix_time_s};
+use super::{ModelFiles, Operator, get_unix_time_s};
 use crate::Error;
 
 /// One of two coordinators is honest.
@@ -133,12 +132,12 @@ impl Operator {
         self.call_all(AddProposal(proposal.clone())).await.map(drop)
     }
 
-    /// Orders the steps of an approved `proposal` that have not taken effect. A step that names a model needs `model`.
+    /// Orders the steps of an approved `proposal` that have not taken effect. A model that the cluster lacks is taken from `find_files`.
     /// An eviction needs [`Self::run_approved_eviction`] instead. After an error, call it again.
     pub async fn apply_proposal(
         &self,
         proposal: &SignedProposal,
-        model: Option<&(Model, OptimizerState)>,
+        find_files: impl Fn(ModelState) -> Result<ModelFiles, Error>,
     ) -> Result<(), Error> {
         // From then on, a key that the proposal revokes cannot move the head of the chain.
         if let Err(error) = self.publish_proposal(proposal).await {
@@ -158,11 +157,8 @@ impl Operator {
                 return Ok(());
             };
             let approvals = Some(proposal.approvals.clone());
-            let result = match (operation.find_model(), model) {
-                (Some(_), Some((model, optimizer_state))) => (self
-                    .send_model(operation, approvals, model, optimizer_state)
-                    .await)
-                    .map(drop),
+            let result = match operation.find_model() {
+                Some(_) => (self.send_model(operation, approvals, &find_files).await).map(drop),
                 // An abort that the signers dismiss is in the chain.
                 _ if matches!(remaining, [Operation::Abort { .. }]) => {
                     return self.send_approved_order(operation, approvals).await;

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use proofgate_core::{
-    Digest, Signed,
+    Digest, ModelState, Signed,
     state::{Approvals, Operation, Order},
 };
 use proofgate_model::{Model, OptimizerState};
@@ -24,6 +24,14 @@ const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// An upload is limited by its progress instead.
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(7 * 86_400);
 const AWAITS_UPGRADE: &str = "the cluster was founded by an earlier release, and has pinned no operator's key; run `proofgate operator upgrade` first";
+
+/// The encodings of a model and of its optimizer state.
+pub type ModelFiles = [Bytes; 2];
+
+/// Returns the encodings of `model` and `optimizer_state`.
+pub fn get_model_files(model: &Model, optimizer_state: &OptimizerState) -> ModelFiles {
+    [model.as_bytes().clone(), optimizer_state.as_bytes().clone()]
+}
 
 /// The orders of one command. They share an id, so at most one of them is logged.
 struct OrderAttempts {
@@ -73,17 +81,16 @@ impl Operator {
         self.finish_order(attempts, result).await.map(drop)
     }
 
-    /// Does the same as [`Self::send_approved_order`], and returns the id of the order. The blobs that `operation`
-    /// names are uploaded only if the cluster lacks them, and to one coordinator at a time.
+    /// Does the same as [`Self::send_approved_order`], and returns the id of the order. `find_files` is called only if
+    /// the cluster lacks the model that `operation` names, which is then uploaded to one coordinator at a time.
     pub(super) async fn send_model(
         &self,
         operation: Operation,
         approvals: Option<Approvals>,
-        model: &Model,
-        optimizer_state: &OptimizerState,
+        find_files: impl Fn(ModelState) -> Result<ModelFiles, Error>,
     ) -> Result<Digest, Error> {
-        let blobs = [model.as_bytes().clone(), optimizer_state.as_bytes().clone()];
-        let length: usize = blobs.iter().map(Bytes::len).sum();
+        let state = operation.find_model().expect("the operation names a model");
+        let length = (state.model.length).saturating_add(state.optimizer_state.length);
         let store_time = Duration::from_secs_f64(length as f64 / MIN_STORE_BYTES_PER_SECOND);
         let schedule = Schedule {
             wait: store_time,
@@ -108,6 +115,7 @@ impl Operator {
                 break Err(upload_error.unwrap_or(error));
             };
             let order = attempts.signed.last().expect("an order was rejected");
+            let blobs = find_files(state)?;
             match self.upload_model(&target, order, &blobs, store_time).await {
                 // The next attempt confirms the outcome, or signs the order for a later head.
                 Ok(OrderOutcome::Applied | OrderOutcome::Superseded) => {}
@@ -126,7 +134,7 @@ impl Operator {
         &self,
         target: &Endpoint,
         order: &Arc<Signed<Order>>,
-        blobs: &[Bytes; 2],
+        blobs: &ModelFiles,
         store_time: Duration,
     ) -> Result<OrderOutcome, Status> {
         let (client, timeout) = (self.0.get_client(), self.0.0.timeouts.request);

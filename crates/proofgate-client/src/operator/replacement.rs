@@ -5,8 +5,9 @@ use proofgate_core::{
     state::{ModelChange, Operation, OperationError, Order, Phase, SignedProposal},
 };
 use proofgate_model::{Model, OptimizerState};
+use proofgate_transport::Endpoint;
 
-use super::Operator;
+use super::{Operator, get_model_files};
 use crate::{Error, failover::compute_backoff, run_computation};
 
 /// How far an ordered replacement has come.
@@ -39,6 +40,18 @@ impl Operator {
         self.follow_change(change).await
     }
 
+    /// Returns the hashes of the model after `round`, where 0 is the initial model, and the nodes that serve blobs.
+    pub(super) async fn get_certified_state(
+        &self,
+        round: u64,
+    ) -> Result<(ModelState, Vec<Endpoint>), Error> {
+        match self.get_ordered_state().await?.initial_model {
+            // The announcement of round 1 names it too, but expires.
+            Some((state, _)) if round == 0 => Ok((state, self.0.get_round().await?.sources)),
+            _ => self.0.get_model_state(Some(round)).await,
+        }
+    }
+
     /// Returns what `round` has certified, where 0 is the initial model. `files` are the encoded model and optimizer
     /// state, which are needed if the cluster no longer keeps them.
     pub async fn fetch_certified_model(
@@ -46,11 +59,7 @@ impl Operator {
         round: u64,
         files: Option<[bytes::Bytes; 2]>,
     ) -> Result<(ModelState, (Model, OptimizerState)), Error> {
-        let (state, sources) = match self.get_ordered_state().await?.initial_model {
-            // The announcement of round 1 names it too, but expires.
-            Some((state, _)) if round == 0 => (state, self.0.get_round().await?.sources),
-            _ => self.0.get_model_state(Some(round)).await?,
-        };
+        let (state, sources) = self.get_certified_state(round).await?;
         let files = match files {
             Some(files) => files,
             None => [
@@ -156,9 +165,8 @@ impl Operator {
     ) -> Result<OrderedChange, Error> {
         let change = self.create_model_change(state, source_round, model).await?;
         let operation = Operation::ReplaceModel(change);
-        let id = self
-            .send_model(operation, None, model, optimizer_state)
-            .await?;
+        let find_files = |_| Ok(get_model_files(model, optimizer_state));
+        let id = self.send_model(operation, None, find_files).await?;
         self.find_ordered_change(change, |order| order.id == id)
             .await
     }

@@ -147,7 +147,8 @@ impl Operation {
     pub(super) fn overwrites(&self, other: &Self) -> bool {
         use Operation::*;
         match (self, other) {
-            (Enroll(_) | Revoke(_) | RevokeNonMember(_) | Evict(_), _) => false,
+            (Enroll(_) | Revoke(_) | RevokeKeys(_) | RevokeNonMember(_) | Evict(_), _) => false,
+            (Promote(promotion), Promote(other)) => promotion.tag == other.tag,
             (RotateKey(bank, _), RotateKey(other, _)) => bank == other,
             (SetOperator(operator, _), SetOperator(other, _)) => operator.id == other.id,
             (Drain(node) | Undrain(node), Drain(other) | Undrain(other)) => node == other,

@@ -124,6 +124,7 @@ impl<'a> Authority<'a> {
             LoadModel { .. }
             | ContinueTraining(_)
             | ReplaceModel(_)
+            | Promote(_)
             | Configure(_)
             | SetSizes(_)
             | SetCheckpoints(_)
@@ -132,6 +133,7 @@ impl<'a> Authority<'a> {
             | Revoke(_)
             | RevokeNonMember(_)
             | RestateRevokedKeys(_)
+            | RevokeKeys(_)
             | AddCoordinator(_)
             | MoveCoordinator(..)
             | ReplaceCoordinator { .. }

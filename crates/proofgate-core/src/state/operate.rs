@@ -146,6 +146,11 @@ impl ClusterState {
                 let model = Some((change.state, change.dimension));
                 self.check_feasible(&self.settings, model, &self.roster)
             }
+            Operation::Promote(ref promotion) => self.check_promotion(promotion),
+            Operation::RevokeKeys(ref keys) => {
+                let enrolled = self.roster.list_keys().find(|(_, key)| keys.contains(key));
+                enrolled.map_or(Ok(()), |(bank, _)| Err(OperationError::KeyEnrolled(bank)))
+            }
             Operation::SetCheckpoints(policy) => Ok(policy.validate()?),
             Operation::RecordRefusal { ref cause, .. } => {
                 Err(OperationError::RecordedRefusal(cause.clone()))

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt};
 use proofgate_model::{Model, ModelError, OptimizerState};
 use serde::{Deserialize, Serialize};
 
-use super::{CheckpointPolicy, PriorTraining, Upgrade};
+use super::{CheckpointPolicy, PriorTraining, Promotion, Upgrade};
 use crate::{
     BankId, BankSizes, CoordinatorId, Digest, Grant, Member, ModelState, OperatorKey, Principal,
     PublicKey, Registration, RoundSettings,
@@ -96,15 +96,19 @@ pub enum Operation {
     MoveCoordinator(CoordinatorId, String),
     /// Gives the loaded model the round count and the bounds that it had in another cluster, before round 1.
     ContinueTraining(PriorTraining),
+    /// Gives a certified model a tag, and keeps it for the life of the cluster.
+    Promote(Promotion),
+    /// Revokes banks' keys that are not enrolled, such as those that the cluster before a restore had revoked.
+    RevokeKeys(BTreeSet<PublicKey>),
 }
 
 impl Operation {
     /// Returns the model and the optimizer state whose blobs this operation needs.
     pub fn find_model(&self) -> Option<ModelState> {
         match *self {
-            Self::LoadModel { state, .. } | Self::ReplaceModel(ModelChange { state, .. }) => {
-                Some(state)
-            }
+            Self::LoadModel { state, .. }
+            | Self::ReplaceModel(ModelChange { state, .. })
+            | Self::Promote(Promotion { state, .. }) => Some(state),
             _ => None,
         }
     }
@@ -161,6 +165,8 @@ impl fmt::Display for Operation {
             ),
             Self::ReplaceModel(change) => change.fmt(formatter),
             Self::ContinueTraining(prior) => prior.fmt(formatter),
+            Self::Promote(promotion) => promotion.fmt(formatter),
+            Self::RevokeKeys(keys) => write!(formatter, "revoke {} keys of banks", keys.len()),
             Self::SetCheckpoints(policy) => write!(formatter, "keep {policy}"),
             Self::RecordRefusal { description, .. } => formatter.write_str(description),
             Self::RestateRevokedKeys(keys) => {

@@ -83,6 +83,12 @@ pub enum OperationError {
     ReasonTooLong { length: usize, limit: usize },
     #[error("round {0} has not ended")]
     NotEnded(u64),
+    #[error("the model is not the one that round {0} has certified")]
+    UncertifiedModel(u64),
+    #[error("the tag is {0:?}; expected 1 to 64 ASCII letters, digits, '-', '_' or '.'")]
+    InvalidTag(String),
+    #[error("one of the keys is that of the enrolled bank {0}; revoke that bank instead")]
+    KeyEnrolled(BankId),
     #[error("round {0} is not in progress")]
     NotInProgress(u64),
     #[error("the operators' keys are pinned already; only a cluster of version 1 needs an upgrade")]

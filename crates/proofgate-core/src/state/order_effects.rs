@@ -47,7 +47,9 @@ impl OrderedValues<'_> {
             }
             Operation::Revoke(principal) => _ = exclusions.revoked_principals.insert(principal),
             Operation::RevokeNonMember(id) => _ = exclusions.revoked_principals.insert(id.into()),
-            Operation::RestateRevokedKeys(ref keys) => exclusions.revoked_keys.extend(keys),
+            Operation::RestateRevokedKeys(ref keys) | Operation::RevokeKeys(ref keys) => {
+                exclusions.revoked_keys.extend(keys)
+            }
             Operation::Drain(node) => _ = exclusions.drained_nodes.insert(node),
             Operation::Undrain(node) => _ = exclusions.drained_nodes.remove(&node),
             Operation::ReplaceCoordinator { old, ref new } => register_member(new, Some(old)),
@@ -75,6 +77,7 @@ impl OrderedValues<'_> {
             Operation::Abort { .. }
             | Operation::RecordRefusal { .. }
             | Operation::ReplaceModel(_)
+            | Operation::Promote(_)
             | Operation::MoveCoordinator(..)
             | Operation::SetCheckpoints(_)
             | Operation::SetSizes(_)

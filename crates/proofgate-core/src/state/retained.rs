@@ -24,7 +24,7 @@ impl ClusterState {
     }
 
     /// Lists the blobs that banks may read, newest first, with repetitions: the current and any ordered
-    /// model, the models and the audit data of the retained rounds, and the checkpoints.
+    /// model, the models and the audit data of the retained rounds, the checkpoints and the promoted models.
     pub fn list_public_blobs(&self) -> impl Iterator<Item = BlobRef> {
         let (checkpoints, recent) = self.split_announcements();
         let archived = self.archive.iter().map(|round| &round.announcement);
@@ -50,6 +50,7 @@ impl ClusterState {
         (current.flat_map(|state| state.list_blobs()))
             .chain(audit_data)
             .chain(checkpoints)
+            .chain((self.list_promotions().rev()).flat_map(|it| it.state.list_blobs()))
     }
 
     /// Lists the published rounds whose models are kept, oldest first.
@@ -58,7 +59,12 @@ impl ClusterState {
             .retained_announcements
             .iter()
             .map(|signed| signed.statement.round);
-        unarchived.chain(self.list_archived_publications())
+        let cluster_id = self.committees.get_latest().cluster_id;
+        let promoted = (self.list_promotions())
+            .filter(|it| it.source_cluster == cluster_id && it.round > 0)
+            .map(|it| it.round);
+        let rounds = unarchived.chain(self.list_archived_publications());
+        BTreeSet::from_iter(rounds.chain(promoted)).into_iter()
     }
 
     /// Returns the policy that an operator has set last, if any.

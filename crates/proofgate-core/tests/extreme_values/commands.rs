@@ -69,7 +69,7 @@ fn apply_order(cluster: &mut Cluster, generator: &mut Generator) {
 fn draw_operation(state: &ClusterState, generator: &mut Generator) -> Operation {
     let principal = generator.draw_principal();
     let (id, ended_round) = (principal.id, state.certificates.len() as u64);
-    match generator.0.random_range(0..32) {
+    match generator.0.random_range(0..34) {
         0..=5 => Operation::Configure(generator.draw_round_settings()),
         6 => Operation::LoadModel {
             state: generator.draw_model_state(),
@@ -134,6 +134,17 @@ fn draw_operation(state: &ClusterState, generator: &mut Generator) -> Operation 
                 statistics: drawn.profile.statistics,
             })
         }
+        29 => {
+            let drawn = generator.draw_model_state();
+            let cluster_id = state.committees.get_latest().cluster_id;
+            Operation::Promote(proofgate_core::state::Promotion {
+                tag: generator.vary_value("production".into(), Generator::draw_text),
+                source_cluster: generator.vary_value(cluster_id, |_| compute_hash(&id)),
+                round: generator.vary_value(ended_round, Generator::draw_u64),
+                state: state.model.map_or(drawn, |(latest, _)| latest),
+            })
+        }
+        30 => Operation::RevokeKeys([create_operator_key(id).key].into()),
         _ => {
             let round_limit = generator.draw_option(0.5, Generator::draw_u64);
             generator.vary_value(Operation::Resume { round_limit }, |_| Operation::Pause)

@@ -203,3 +203,41 @@ fn eviction_keeps_restated_revocations() {
     let restored = evict_in_chain(&cluster.state, CoordinatorId(1));
     assert_eq!(restored.roster.exclusions.revoked_keys, keys);
 }
+
+#[test]
+fn promotion_needs_the_certified_model_and_keeps_it_through_a_restart() {
+    let mut cluster = Cluster::start();
+    end_rounds(&mut cluster, "pp");
+    let (consortium, state) = (create_consortium(3), cluster.get_certificate(1).state);
+    let promote = |tag: &str, round| {
+        Operation::Promote(Promotion {
+            tag: tag.into(),
+            source_cluster: consortium.cluster_id,
+            round,
+            state,
+        })
+    };
+    for (operation, expected) in [
+        (promote("production", 2), "not the one that round 2"),
+        (promote("production", 0), "not the one that round 0"),
+        (promote("production", 3), "round 3 has not ended"),
+        (promote("", 1), "expected 1 to 64"),
+        (promote("a/b", 1), "expected 1 to 64"),
+    ] {
+        let error = cluster.operate(operation).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    for tag in ["production", "candidate", "production"] {
+        cluster.operate(promote(tag, 1)).unwrap();
+    }
+    end_rounds(&mut cluster, "pppp");
+    let restarted = ClusterState::restore(&consortium, &[&cluster.state.to_transcript(true)]);
+    for kept in [&cluster.state, &restarted] {
+        assert_eq!(Vec::from_iter(kept.list_restorable_rounds()), [1, 5, 6]);
+        let public = Vec::from_iter(kept.list_public_blobs());
+        assert!(state.list_blobs().iter().all(|blob| public.contains(blob)));
+        let find_number = |tag| kept.find_promotion(tag).map(|record| record.number);
+        let numbers = ["production", "candidate", "other"].map(find_number);
+        assert_eq!(numbers, [Some(2), Some(1), None]);
+    }
+}

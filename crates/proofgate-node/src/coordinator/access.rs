@@ -9,8 +9,8 @@ use proofgate_core::{
 };
 use proofgate_proto::{
     bank::{
-        AwaitCertificate, Commit, GetAnnouncement, GetRevocation, GetRound, ListCertificates,
-        ListOrders, ReadProof, SignRefusal, SignRevocation, Submit,
+        AwaitCertificate, Commit, GetAnnouncement, GetPromotion, GetRevocation, GetRound,
+        ListCertificates, ListOrders, ReadProof, SignRefusal, SignRevocation, Submit,
     },
     blob::ReadBlob,
     operator::{
@@ -57,12 +57,13 @@ fn is_open(peer: &Peer, path: &str) -> bool {
 /// Returns the least role with which an operator's key may call `path`. An RPC without a row needs an admin.
 fn get_required_role(path: &str) -> OperatorRole {
     match path {
+        // A blob is read by its hash, and a reader learns no hash but those of promoted models.
+        GetPromotion::PATH | ReadBlob::PATH => OperatorRole::Reader,
         GetRound::PATH
         | AwaitCertificate::PATH
         | ListCertificates::PATH
         | GetAnnouncement::PATH
-        | ReadBlob::PATH => OperatorRole::Reader,
-        ListOrders::PATH
+        | ListOrders::PATH
         | ReadProof::PATH
         | GetChainHead::PATH
         | ListRevokedCoordinators::PATH

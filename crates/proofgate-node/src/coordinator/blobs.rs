@@ -2,7 +2,7 @@
 //! coordinators on demand.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeSet, HashMap, HashSet},
     convert::Infallible,
     sync::Arc,
     time::Duration,
@@ -12,9 +12,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{
-    BlobRef, Digest, Principal, Signed,
-    state::{ModelChange, Operation, Order},
-    timeouts::compute_blob_store_timeout,
+    BlobRef, Digest, Principal, Signed, state::Order, timeouts::compute_blob_store_timeout,
 };
 use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad, download_blob};
 use proofgate_proto::{MAX_BLOB_BYTES, blob::ReadBlob};
@@ -24,7 +22,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::blob_files::BlobFiles;
+use super::{blob_files::BlobFiles, proposals::list_proposed_blobs};
 use crate::{
     files::list_file_names,
     leader_connection::LeaderConnection,
@@ -128,14 +126,9 @@ impl BlobStore {
     fn list_pinned_blobs(&self, orders: &[Arc<Signed<Order>>]) -> Vec<Digest> {
         let mut pins = self.pins.lock();
         pins.retain(|&hash, pin| {
-            let mut later = orders.iter().skip(pin.first_order_index);
-            let is_ordered = later.any(|order| match order.statement.operation {
-                Operation::LoadModel { state, .. }
-                | Operation::ReplaceModel(ModelChange { state, .. }) => {
-                    state.list_blobs().iter().any(|blob| blob.hash == hash)
-                }
-                _ => false,
-            });
+            let later = orders.iter().skip(pin.first_order_index);
+            let is_ordered = (later.filter_map(|order| order.statement.operation.find_model()))
+                .any(|state| state.list_blobs().iter().any(|blob| blob.hash == hash));
             !is_ordered && Instant::now() < pin.expiry
         });
         pins.keys().copied().collect()
@@ -432,7 +425,7 @@ impl BlobStore {
     async fn maintain_once(&self, collected_at: u64) -> Result<u64, Status> {
         let file_names = list_file_names(&self.files.directory).map_err(to_retry)?;
         self.replica.catch_up().await?;
-        let (certified, referenced) = {
+        let (certified, mut referenced): (_, HashSet<_>) = {
             let state = self.applied.read();
             let public_blobs = Vec::from_iter(state.list_public_blobs());
             if let Some(latest) = state.certificates.last() {
@@ -457,9 +450,13 @@ impl BlobStore {
             {
                 self.files.mark_garbage(&blobs);
             }
-            let files = self.files.clone();
+            let (files, node, applied) =
+                (self.files.clone(), self.node.clone(), self.applied.clone());
             // A retry within the round would delete the blobs whose log entries are on their way.
-            let collect = move || files.collect_garbage(&file_names, &referenced);
+            let collect = move || {
+                referenced.extend(list_proposed_blobs(&node, &applied));
+                files.collect_garbage(&file_names, &referenced)
+            };
             if let Err(error) = run_blocking(collect).await {
                 tracing::warn!(%error, "cannot delete an unreferenced blob");
             }

@@ -28,6 +28,7 @@ mod model_orders;
 mod model_parts;
 mod operator_api;
 mod order_file;
+mod promotions;
 mod proof_copies;
 mod proposals;
 mod refusal_relay;

@@ -3,10 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use proofgate_core::{
-    BlobRef, ModelState,
-    state::{ModelChange, Operation},
-};
+use proofgate_core::{BlobRef, ModelState, state::Operation};
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::{
     MAX_BLOB_BYTES,
@@ -30,19 +27,10 @@ pub(super) async fn load_model(
     LoadModel(order): LoadModel,
     mut chunks: ChunkReader,
 ) -> Result<OrderOutcome, Status> {
-    let (state, dimension, source_round) = match order.statement.operation {
-        Operation::LoadModel { state, dimension } => (state, dimension, None),
-        Operation::ReplaceModel(ModelChange {
-            state,
-            dimension,
-            source_round,
-            ..
-        }) => (state, dimension, source_round),
-        _ => {
-            return Err(Status::invalid_argument(
-                "expected an order to load a model",
-            ));
-        }
+    let Some(state) = order.statement.operation.find_model() else {
+        return Err(Status::invalid_argument(
+            "expected an order that names a model",
+        ));
     };
     api.replica.catch_up().await?;
     if api
@@ -55,6 +43,11 @@ pub(super) async fn load_model(
     }
     if let Some(refusal) = api.refuse_unauthorized(&order) {
         return Ok(refusal);
+    }
+    if let Operation::Promote(promotion) = &order.statement.operation
+        && let Err(error) = api.applied.read().check_promotion(promotion)
+    {
+        return Ok(OrderOutcome::Refused(error.to_string()));
     }
     let [model_bytes, state_bytes] = match chunks.read_chunk().await? {
         Some(first_chunk) => [
@@ -88,15 +81,22 @@ pub(super) async fn load_model(
         Ok(decoded) => decoded,
         Err(error) => return Ok(OrderOutcome::Refused(error.to_string())),
     };
-    // A rollback restores the profile that was certified with the model, which its bytes do not determine.
-    if let Some(round) = source_round {
-        let certified = api
-            .applied
-            .read()
-            .get_certificate(round)
-            .map(|it| it.statement.state);
-        expected.profile = certified.unwrap_or(state).profile;
-    }
+    // A rollback and a promotion have the profile that was certified with the model, which its bytes do not determine.
+    let dimension = match order.statement.operation {
+        Operation::LoadModel { dimension, .. } => dimension,
+        Operation::ReplaceModel(change) => {
+            if let Some(round) = change.source_round {
+                let applied = api.applied.read();
+                let certified = applied.get_certificate(round).map(|it| it.statement.state);
+                expected.profile = certified.unwrap_or(state).profile;
+            }
+            change.dimension
+        }
+        _ => {
+            expected.profile = state.profile;
+            expected_dimension
+        }
+    };
     if (expected, expected_dimension) != (state, dimension) {
         let operation = Operation::LoadModel {
             state: expected,

@@ -265,6 +265,7 @@ impl OperatorApi {
             .route(self, operate)
             .route_upload(self, super::model_orders::load_model)
             .route(self, super::retained::get_retained)
+            .route(self, super::promotions::get_promotion)
             .route(self, get_administration)
             .route(self, list_revoked_coordinators)
             .route(self, get_status)

@@ -5,7 +5,7 @@ use std::{fs, path::PathBuf, sync::Arc, time::SystemTime};
 use parking_lot::Mutex;
 use proofgate_core::{
     Digest, OperatorRole, Principal, encoding,
-    state::{ClusterState, ProposalPool, Transcript},
+    state::{ClusterState, Operation, ProposalPool, Transcript},
 };
 use proofgate_proto::operator::{AddProposal, ListProposals, ProposalList};
 use proofgate_transport::{Peer, Router, Status};
@@ -33,27 +33,39 @@ pub(super) fn get_unix_time_s() -> u64 {
     (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()).as_secs()
 }
 
+/// Reads the file. The other coordinators have the same proposals, so an unreadable one counts as empty.
+fn read_pool(node: &Node) -> ProposalPool {
+    let path = node.config.data_directory.join(FILE_NAME);
+    let read_file = || match path.try_exists()? {
+        true => anyhow::Ok(encoding::decode_versioned(
+            FORMAT_VERSION,
+            &fs::read(&path)?,
+        )?),
+        false => Ok(ProposalPool::default()),
+    };
+    read_file().unwrap_or_else(|error| {
+        tracing::warn!(path = %path.display(), %error, "cannot read the open proposals");
+        ProposalPool::default()
+    })
+}
+
+/// Lists the blobs of the models that open proposals name. Approvals can take days, and a round expires in hours.
+pub(super) fn list_proposed_blobs(node: &Node, applied: &AppliedState) -> Vec<Digest> {
+    let mut pool = read_pool(node);
+    pool.remove_closed(applied.read().get_authority(), get_unix_time_s());
+    let operations = pool.list_proposals().flat_map(|it| &it.operations);
+    let blobs = (operations.filter_map(Operation::find_model)).flat_map(|it| it.list_blobs());
+    blobs.map(|blob| blob.hash).collect()
+}
+
 impl ProposalStore {
-    /// Reads the file. The other coordinators have the same proposals, so an unreadable one does not stop the start.
     pub fn open(node: &Arc<Node>, applied: &Arc<AppliedState>, signer: LocalSigner) -> Arc<Self> {
-        let path = node.config.data_directory.join(FILE_NAME);
-        let read_pool = || match path.try_exists()? {
-            true => anyhow::Ok(encoding::decode_versioned(
-                FORMAT_VERSION,
-                &fs::read(&path)?,
-            )?),
-            false => Ok(ProposalPool::default()),
-        };
-        let pool = read_pool().unwrap_or_else(|error| {
-            tracing::warn!(path = %path.display(), %error, "cannot read the open proposals");
-            ProposalPool::default()
-        });
         Arc::new(Self {
             node: node.clone(),
             applied: applied.clone(),
             signer,
-            pool: Mutex::new(pool),
-            path: Mutex::new(path),
+            pool: Mutex::new(read_pool(node)),
+            path: Mutex::new(node.config.data_directory.join(FILE_NAME)),
         })
     }
 

@@ -15,7 +15,7 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use proofgate_core::{
     BlobRef, Certificate, Committee, Digest, Endorsed, ModelState, Signed, Statement, encoding,
-    state::Order,
+    state::{Operation, OperatorChain, Order},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -126,6 +126,36 @@ pub fn list_model_files(
 /// Returns the stem of a model that the order with `order_index` names, and that no round had certified.
 pub fn get_order_stem(order_index: u64) -> String {
     format!("order-{order_index}")
+}
+
+/// Lists each promoted model once, with its stem: its round if that has a certificate in the cluster `cluster_id`.
+pub fn list_promoted_models(
+    chain: &OperatorChain,
+    cluster_id: Digest,
+) -> Vec<(String, ModelState)> {
+    let mut known = BTreeSet::new();
+    let promotions = (chain.list_promotions())
+        .filter(|(.., it)| known.insert(it.state.list_blobs().map(|blob| blob.hash)));
+    Vec::from_iter(promotions.map(|(index, _, promotion)| {
+        match promotion.source_cluster == cluster_id && promotion.round > 0 {
+            true => (promotion.round.to_string(), promotion.state),
+            false => (get_order_stem(index as u64), promotion.state),
+        }
+    }))
+}
+
+/// Lists the models that `orders` name, each with the stem that it has if no round has certified it.
+pub fn list_ordered_models(
+    orders: &[Arc<Signed<Order>>],
+) -> impl Iterator<Item = (String, ModelState)> {
+    (orders.iter().zip(0..)).filter_map(|(order, index)| {
+        let operation = &order.statement.operation;
+        let stem = match operation {
+            Operation::LoadModel { .. } => 0.to_string(),
+            _ => get_order_stem(index),
+        };
+        Some((stem, operation.find_model()?))
+    })
 }
 
 /// Lists the rounds after which the files in `directory` are named.

@@ -6,10 +6,10 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use proofgate_client::audit::AuditBundle;
 use proofgate_core::{
-    BankSizes, BlobRef, ModelState, RoundSettings, Signed,
+    BlobRef, ModelState, RoundSettings, Signed,
     state::{
-        CheckpointPolicy, Operation, OperatorChain, Order, PriorTraining, Roster,
-        derive_prior_training, find_due_replacement,
+        Operation, OperatorChain, Order, PriorTraining, Roster, derive_prior_training,
+        find_due_replacement,
     },
 };
 use proofgate_proto::read_toml;
@@ -26,8 +26,8 @@ pub struct RestorePoint {
     pub prior_training: Option<PriorTraining>,
     pub settings: RoundSettings,
     pub roster: Roster,
-    pub sizes: Option<BankSizes>,
-    pub checkpoint_policy: Option<CheckpointPolicy>,
+    /// The operators' chain.
+    pub chain: OperatorChain,
     /// What the export's manifest lists as missing.
     pub omissions: Vec<String>,
 }
@@ -36,9 +36,10 @@ impl RestorePoint {
     /// Lists the omissions of certificates or orders, which make the model or the roster out of date.
     pub fn list_gaps(&self) -> impl Iterator<Item = &String> {
         // A restore checks the files that it needs, and no export from a lost cluster can confirm its end.
-        const OTHER_PREFIXES: [&str; 5] = [
+        const OTHER_PREFIXES: [&str; 6] = [
             "the model of ",
             "the ordered model ",
+            "the promoted model ",
             "the audit bundle of ",
             "the proofs of ",
             "any round after round ",
@@ -64,6 +65,25 @@ pub fn read_exported_model(path: &Path, round: u64) -> anyhow::Result<[Bytes; 2]
     ])
 }
 
+/// Reads the files of `state` from the export at `path`, under whichever round or order it has them.
+pub fn find_exported_model(path: &Path, state: ModelState) -> anyhow::Result<[Bytes; 2]> {
+    let directory = ExportDirectory(path);
+    let (index, orders) = (directory.read_index()?, directory.read_orders());
+    let certified = (index.certificates.iter().rev().map(|it| &it.statement))
+        .map(|certificate| (certificate.round.to_string(), certificate.state));
+    let orders = orders.unwrap_or_default();
+    let mut candidates = (certified.chain(list_ordered_models(&orders)))
+        .filter(|(_, candidate)| candidate.list_blobs() == state.list_blobs());
+    let found = candidates.find_map(|(stem, _)| read_ordered_model(directory, &stem, state).ok());
+    let is_match = |files: &[Bytes; 2]| {
+        files.each_ref().map(|bytes| BlobRef::compute(bytes)) == state.list_blobs()
+    };
+    (found.or_else(|| read_exported_model(path, 0).ok().filter(is_match))).with_context(|| {
+        let hash = state.model.hash;
+        format!("{} has no intact copy of model {hash}", path.display())
+    })
+}
+
 /// Reads the model after `round`, or else the one that the next round would have trained, and what
 /// operators had ordered. It checks the model against the index or its order, and no signature.
 pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<RestorePoint> {
@@ -79,7 +99,8 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
     let (description, files, source_round) = match pending {
         Some((replacement, state)) => {
             let description = format!("the ordered model {}", state.model.hash);
-            let files = read_ordered_model(directory, replacement.order_index, state);
+            let files =
+                read_ordered_model(directory, &get_order_stem(replacement.order_index), state);
             let files = files.with_context(|| {
                 format!("it lacks {description}; --round {latest_round} selects the model before that order")
             })?;
@@ -111,8 +132,7 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
         files,
         settings,
         roster,
-        sizes: chain.find_sizes(),
-        checkpoint_policy: chain.list_checkpoint_policies().next(),
+        chain,
         omissions: (index.manifest).map_or_else(Vec::new, |it| it.statement.omissions),
     })
 }
@@ -140,14 +160,13 @@ fn read_certified_model(
     Ok(files)
 }
 
-/// Reads the files of `state`, which the order with `order_index` names.
+/// Reads the files of `state`, which an order names.
 pub(super) fn read_ordered_model(
     directory: ExportDirectory,
-    order_index: u64,
+    stem: &str,
     state: ModelState,
 ) -> anyhow::Result<[Bytes; 2]> {
-    let stem = get_order_stem(order_index);
-    let [model, optimizer_state] = get_model_names(&stem).map(|name| directory.read_file(&name));
+    let [model, optimizer_state] = get_model_names(stem).map(|name| directory.read_file(&name));
     let files = [Bytes::from(model?), Bytes::from(optimizer_state?)];
     ensure!(
         files.each_ref().map(|bytes| BlobRef::compute(bytes)) == state.list_blobs(),

@@ -12,7 +12,7 @@ use proofgate_client::{
 };
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Consortium, Digest, Endorsed, ModelState,
-    state::{Operation, find_due_replacement, select_excerpt},
+    state::{find_due_replacement, select_excerpt},
 };
 
 use super::{layout::*, read::find_initial_state, source::Source};
@@ -101,6 +101,12 @@ impl<'a, S: Source> RoundFiles<'a, S> {
                     .await?,
             );
         }
+        for (stem, state) in list_promoted_models(&retained.chain, self.consortium.cluster_id) {
+            if let Err(error) = self.export_model(retained, stem, state, true).await? {
+                let omission = format!("the promoted model {}: {error}", state.model.hash);
+                omissions.insert((retained.certificates.len() as u64, omission));
+            }
+        }
         for (certificate, announcement, is_due) in rounds {
             let omission =
                 (self.export_bundle(retained, certificate, announcement, is_due)).await?;
@@ -155,9 +161,8 @@ impl<'a, S: Source> RoundFiles<'a, S> {
         model_rounds.retain(|&round| get_model_names(round).iter().all(exists));
         let mut audit_rounds = list_ended(AUDITS_DIRECTORY)?;
         audit_rounds.retain(|&round| exists(&get_bundle_name(round)));
-        let order_names = ((0..).zip(retained.chain.get_orders()))
-            .filter(|(_, order)| matches!(order.statement.operation, Operation::ReplaceModel(_)))
-            .flat_map(|(index, _)| get_model_names(get_order_stem(index)));
+        let order_names = list_ordered_models(retained.chain.get_orders())
+            .flat_map(|(stem, _)| get_model_names(stem));
         let uncertified_names = order_names.chain(get_model_names(0)).filter(exists);
         let mut hashes = BTreeMap::new();
         for name in (audit_rounds.iter().copied().map(get_bundle_name)).chain(uncertified_names) {

@@ -5,8 +5,8 @@ use std::{collections::BTreeSet, path::Path};
 use anyhow::{Context, ensure};
 use proofgate_client::audit::{self, AuditBundle, AuditError};
 use proofgate_core::{
-    BlobRef, CommitteeChain, Consortium, CoordinatorId, Digest, OperatorRole, Principal, Role,
-    RoundSettings,
+    BlobRef, CommitteeChain, Consortium, CoordinatorId, Digest, ModelState, OperatorRole,
+    Principal, Role, RoundSettings,
     state::{ClusterState, OperatorChain, OrderedState, Roster, find_due_replacement},
 };
 use proofgate_proto::read_toml;
@@ -55,6 +55,7 @@ pub fn verify_export(
     };
     verifier.verify_models()?;
     verifier.verify_ordered_model()?;
+    verifier.verify_promotions()?;
     verifier.verify_bundles()?;
     match &ordered {
         Some(ordered) => verifier.verify_administration(&committees, ordered)?,
@@ -181,14 +182,39 @@ impl Verifier<'_> {
         else {
             return Ok(());
         };
-        let names = get_model_names(get_order_stem(replacement.order_index));
-        let is_exported = (names.iter()).all(|name| self.directory.get_path(name).exists());
-        if is_exported {
-            read_ordered_model(self.directory, replacement.order_index, state)?;
-        }
-        let result = if is_exported { "verified" } else { "missing" };
+        let result = self.verify_model_files(&get_order_stem(replacement.order_index), state)?;
         (self.lines).push(format!("{result}: the ordered model {}", state.model.hash));
         Ok(())
+    }
+
+    /// Checks that each promotion names the model of its round, and the files of those models.
+    fn verify_promotions(&mut self) -> anyhow::Result<()> {
+        let (Some(chain), cluster_id) = (self.chain, self.consortium.cluster_id) else {
+            return Ok(());
+        };
+        // An export reads the orders after the certificates.
+        let round_count = self.index.certificates.len() as u64;
+        for (.., promotion) in chain.list_promotions() {
+            if promotion.round <= round_count {
+                (promotion.check_source(cluster_id, chain, &self.index.certificates))
+                    .with_context(|| format!("the order to {promotion} is invalid"))?;
+            }
+        }
+        for (stem, state) in list_promoted_models(chain, cluster_id) {
+            let result = self.verify_model_files(&stem, state)?;
+            let hash = state.model.hash;
+            (self.lines).push(format!("{result}: the promoted model {hash}"));
+        }
+        Ok(())
+    }
+
+    /// Returns whether the files of `stem` are `verified` or `missing`.
+    fn verify_model_files(&self, stem: &str, state: ModelState) -> anyhow::Result<&'static str> {
+        let names = get_model_names(stem);
+        match (names.iter()).all(|name| self.directory.get_path(name).exists()) {
+            true => read_ordered_model(self.directory, stem, state).map(|_| "verified"),
+            false => Ok("missing"),
+        }
     }
 
     fn verify_bundles(&mut self) -> anyhow::Result<()> {

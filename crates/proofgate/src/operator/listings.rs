@@ -1,11 +1,14 @@
-//! Prints the roster, the operators' keys and the log of orders.
+//! Prints the roster, the operators' keys, the promotions and the log of orders.
 
-use std::time::{Duration, SystemTime};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, SystemTime},
+};
 
 use proofgate_client::Operator;
 use proofgate_core::{
     BankId, BankSizes, WeightClasses,
-    state::{OperationRecord, Roster},
+    state::{OperationRecord, PromotionRecord, Roster},
     text::{escape_text, restore_text},
 };
 
@@ -101,6 +104,36 @@ pub async fn print_keys(operator: &Operator, json: bool) -> anyhow::Result<()> {
         );
         print_line(format_args!("{operator} is {grant} with key {key}{suffix}"))
     })
+}
+
+/// Prints the promotions of each tag, oldest first.
+pub async fn print_promotions(operator: &Operator, json: bool) -> anyhow::Result<()> {
+    let chain = operator.get_ordered_state().await?.chain;
+    let committees = operator.get_session().get_committees();
+    let tags = BTreeSet::from_iter(chain.list_promotions().map(|(.., it)| &it.tag));
+    let mut records = (tags.iter()).flat_map(|tag| chain.list_promotion_records(&committees, tag));
+    match json {
+        true => print_json(&Vec::from_iter(records)),
+        false => records.try_for_each(|record| print_line(describe_promotion(&record))),
+    }
+}
+
+pub fn describe_promotion(record: &PromotionRecord) -> String {
+    let promotion = &record.promotion;
+    let approvers = Vec::from_iter(record.approvers.iter().map(ToString::to_string));
+    let source = match promotion.source_cluster == record.cluster_id {
+        true => String::new(),
+        false => format!(" in cluster {:.16}", promotion.source_cluster),
+    };
+    format!(
+        "promotion {} to {}: model {} of round {}{source}, approved by {} at {}",
+        record.number,
+        escape_text(&promotion.tag),
+        promotion.state.model.hash,
+        promotion.round,
+        approvers.join(", "),
+        format_unix_time(record.unix_time_s)
+    )
 }
 
 pub fn print_record(record: &OperationRecord) -> anyhow::Result<()> {

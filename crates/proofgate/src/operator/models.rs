@@ -1,4 +1,4 @@
-//! The commands that load, replace and restore the model.
+//! The commands that load, replace, restore and promote the model.
 
 use std::{path::PathBuf, time::Duration};
 
@@ -12,7 +12,7 @@ use proofgate_core::{
 };
 use proofgate_model::{Model, OptimizerState, TensorRole};
 
-use super::Plan;
+use super::{Plan, model_sources::ModelSources};
 use crate::{
     export::read_exported_model,
     files::{RoleOptions, import_model, read_bytes},
@@ -49,6 +49,32 @@ pub struct RollbackOptions {
     /// Read the model from this export, if the cluster no longer keeps it
     #[arg(long, value_name = "DIRECTORY")]
     export: Option<PathBuf>,
+}
+
+#[derive(Args)]
+pub struct PromoteOptions {
+    /// The round after which the model holds, where 0 is the initial model
+    round: u64,
+    /// Such as production or candidate: up to 64 ASCII letters, digits, '-', '_' and '.'
+    #[arg(long)]
+    tag: String,
+    /// Read the model from this export, if the cluster no longer keeps it
+    #[arg(long, value_name = "DIRECTORY")]
+    export: Option<PathBuf>,
+}
+
+impl PromoteOptions {
+    pub(super) async fn plan(self, operator: &Operator) -> anyhow::Result<Plan> {
+        let promotion = operator.create_promotion(self.round, &self.tag).await?;
+        Ok(Plan {
+            operations: vec![Operation::Promote(promotion)],
+            models: ModelSources {
+                files: None,
+                export: self.export,
+            },
+            ..Plan::default()
+        })
+    }
 }
 
 #[derive(Args)]
@@ -95,7 +121,7 @@ impl LoadModelOptions {
         };
         Ok(Plan {
             operations: vec![operation],
-            model: Some((model, optimizer_state)),
+            models: ModelSources::from_model(&(model, optimizer_state)),
             ..Plan::default()
         })
     }
@@ -161,7 +187,7 @@ impl RollbackOptions {
         let change = (operator.create_model_change(state, Some(round), &model.0)).await?;
         Ok(Plan {
             operations: vec![Operation::ReplaceModel(change)],
-            model: Some(model),
+            models: ModelSources::from_model(&model),
             ..Plan::default()
         })
     }

@@ -13,11 +13,10 @@ use proofgate_core::{
     state::{AuthorityError, Operation, SignedProposal},
     text::escape_text,
 };
-use proofgate_model::{Model, OptimizerState};
 
 use super::{
     EvictionFlags, OrderCommand, configure::describe_differences, listings::format_unix_time,
-    models,
+    model_sources::ModelSources, models,
 };
 use crate::{
     client_options::ClientOptions,
@@ -65,6 +64,9 @@ pub struct ApplyOptions {
     proposal: PathBuf,
     #[command(flatten)]
     model: models::ModelOptions,
+    /// An export with the models that the proposal names, as for a restore
+    #[arg(long, value_name = "DIRECTORY", conflicts_with = "model")]
+    export: Option<PathBuf>,
     #[command(flatten)]
     eviction: EvictionFlags,
 }
@@ -86,7 +88,7 @@ impl ProposeOptions {
         };
         match proposals.check_proposal(&proposal) {
             Ok(()) if self.output.is_none() => {
-                apply_proposal(operator, &proposal, plan.model, plan.eviction).await
+                apply_proposal(operator, &proposal, &plan.models, plan.eviction).await
             }
             result => print_next_step(result, &name),
         }
@@ -98,7 +100,7 @@ impl ApproveOptions {
         let (target, name) = (&self.target, self.target.proposal.display().to_string());
         if let Some(approved_count) = self.approved_order_count.filter(|_| self.offline) {
             let mut proposal = read_proposal(&target.proposal)?;
-            target.read_model(&proposal)?;
+            target.read_models(&proposal)?;
             print_proposal(&proposal, None)?;
             check_approved_count(&proposal, approved_count)?;
             self.confirm_approval()?;
@@ -109,7 +111,7 @@ impl ApproveOptions {
             ));
         }
         let (proposals, mut proposal) = find_proposal(operator, &target.proposal).await?;
-        let model = target.read_model(&proposal)?;
+        let models = target.read_models(&proposal)?;
         print_proposal(&proposal, Some(&proposals))?;
         let (state, admin) = (
             &proposals.state,
@@ -132,12 +134,12 @@ impl ApproveOptions {
         }
         let remaining = proposal.list_remaining(&state.operator_chain);
         match proposals.check_proposal(&proposal) {
-            Ok(()) if model.is_none() && remaining.iter().any(needs_model_file) => {
+            Ok(()) if models.is_empty() && remaining.iter().any(needs_model_file) => {
                 print_line(format_args!(
-                    "approved; whoever has the model runs `proofgate operator apply {name} --model FILE`"
+                    "approved; whoever has the model runs `proofgate operator apply {name} --model FILE`, or with --export DIRECTORY"
                 ))
             }
-            Ok(()) => apply_proposal(operator, &proposal, model, target.eviction).await,
+            Ok(()) => apply_proposal(operator, &proposal, &models, target.eviction).await,
             result => print_next_step(result, &name),
         }
     }
@@ -164,21 +166,28 @@ impl ApplyOptions {
         if !remaining.is_empty() {
             proposals.check_proposal(&proposal)?;
         }
-        let model = self.read_model(&proposal)?;
+        let models = self.read_models(&proposal)?;
         ensure!(
-            model.is_some() || !remaining.iter().any(needs_model_file),
-            "the proposal loads a model; add --model FILE, with the options with which it was proposed"
+            !models.is_empty() || !remaining.iter().any(needs_model_file),
+            "the proposal loads a model; add --model FILE, with the options with which it was proposed, or --export DIRECTORY"
         );
-        apply_proposal(operator, &proposal, model, self.eviction).await
+        apply_proposal(operator, &proposal, &models, self.eviction).await
     }
 
-    /// Reads the model of `--model`, and checks that `proposal` names it.
-    fn read_model(
-        &self,
-        proposal: &SignedProposal,
-    ) -> anyhow::Result<Option<(Model, OptimizerState)>> {
+    /// Checks that `--export` has every model that `proposal` names, or that `--model` is the first of them.
+    fn read_models(&self, proposal: &SignedProposal) -> anyhow::Result<ModelSources> {
         if !self.model.has_model() {
-            return Ok(None);
+            let export = self.export.clone();
+            let sources = ModelSources {
+                files: None,
+                export,
+            };
+            for state in proposal.operations.iter().filter_map(Operation::find_model) {
+                if !sources.is_empty() {
+                    sources.find_files(state)?;
+                }
+            }
+            return Ok(sources);
         }
         let expected = (proposal.operations.iter().find_map(Operation::find_model))
             .context("--model is given, but the proposal loads no model")?;
@@ -192,7 +201,7 @@ impl ApplyOptions {
             expected.model.hash,
             expected.optimizer_state.hash
         );
-        Ok(Some((model, optimizer_state)))
+        Ok(ModelSources::from_model(&(model, optimizer_state)))
     }
 }
 
@@ -237,23 +246,13 @@ pub async fn withdraw_approval(operator: &Operator, name: &Path) -> anyhow::Resu
 async fn apply_proposal(
     operator: &Operator,
     proposal: &SignedProposal,
-    mut model: Option<(Model, OptimizerState)>,
+    models: &ModelSources,
     eviction: EvictionFlags,
 ) -> anyhow::Result<()> {
-    match proposal.operations.last() {
-        Some(&Operation::Evict(evicted)) => {
-            return eviction.evict(operator, evicted, Some(proposal)).await;
-        }
-        Some(Operation::ReplaceModel(change)) if model.is_none() => {
-            if let Some(round) = change.source_round {
-                let fetched = operator.fetch_certified_model(round, None).await;
-                let context = "cannot fetch the model; pass that of an export with --model and --optimizer-state";
-                model = Some(fetched.context(context)?.1);
-            }
-        }
-        _ => {}
+    if let Some(&Operation::Evict(evicted)) = proposal.operations.last() {
+        return eviction.evict(operator, evicted, Some(proposal)).await;
     }
-    let result = operator.apply_proposal(proposal, model.as_ref()).await;
+    let result = (operator.apply_proposal(proposal, |state| models.find_files(state))).await;
     result.with_context(|| {
         let id = format_id(proposal);
         format!("proposal {id} stays approved, for `proofgate operator apply` or `withdraw`, and is not complete")
@@ -278,8 +277,11 @@ fn check_approved_count(proposal: &SignedProposal, expected: u64) -> anyhow::Res
 
 /// Returns whether `operation` names a model that the cluster cannot have.
 fn needs_model_file(operation: &Operation) -> bool {
-    let is_rollback = matches!(operation, Operation::ReplaceModel(it) if it.source_round.is_some());
-    operation.find_model().is_some() && !is_rollback
+    match operation {
+        Operation::LoadModel { .. } => true,
+        Operation::ReplaceModel(change) => change.source_round.is_none(),
+        _ => false,
+    }
 }
 
 fn print_next_step(result: Result<(), AuthorityError>, name: &str) -> anyhow::Result<()> {

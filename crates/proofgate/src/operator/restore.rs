@@ -1,24 +1,40 @@
 //! Sets up a new cluster from the export of a lost one.
 
-use std::path::PathBuf;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use proofgate_client::Operator;
-use proofgate_core::{BankSizes, RoundSettings, state::Operation};
+use proofgate_core::{
+    BankId, BankSizes, OperatorRole, Principal, PublicKey, Role,
+    state::{Operation, OrderedState},
+};
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::load_consortium;
 
-use super::{Plan, configure::describe_differences, models, print_done, read_bank_keys};
-use crate::{client_options::ClientOptions, export::read_restore_point, output::print_line};
+use super::{
+    Plan, configure::describe_differences, listings::format_unix_time, model_sources::ModelSources,
+    models, read_bank_keys,
+};
+use crate::{
+    client_options::ClientOptions,
+    export::{RestorePoint, read_restore_point},
+    output::print_line,
+};
 
 #[derive(Args)]
 pub struct RestoreOptions {
-    /// A directory from `operator export` that has passed `audit verify-export`
+    /// A directory from `operator export` or `archive export` that has passed `audit verify-export`
     export: PathBuf,
-    /// The banks' certificates of the new authority, or a directory of them; repeatable
-    #[arg(long = "banks", value_name = "PATH", required = true)]
+    /// Enroll the banks with these certificates, or a directory of them; repeatable [default: the export's banks, with their keys]
+    #[arg(long = "banks", value_name = "PATH")]
     certificates: Vec<PathBuf>,
+    /// A bank, a node or an operator that was revoked after the export's last order; repeatable
+    #[arg(long = "revoke", value_name = "PRINCIPAL")]
+    revoked: Vec<Principal>,
     /// Continue from the model after this round [default: the latest certified or ordered one]
     #[arg(long)]
     round: Option<u64>,
@@ -27,64 +43,27 @@ pub struct RestoreOptions {
     accept_gaps: bool,
 }
 
-/// What a restore orders, in this sequence.
-struct Restoration {
-    settings: RoundSettings,
-    operations: Vec<Operation>,
-    model: (Model, OptimizerState),
-    continuation: Option<Operation>,
-    description: String,
-}
-
 impl RestoreOptions {
     /// Every step may be repeated until round 1 opens, so a failed command can be run again.
     pub async fn run(self, operator: &Operator, client: &ClientOptions) -> anyhow::Result<()> {
-        let restoration = self.read_restoration(operator, client).await?;
-        let [old, new] = (operator.change_settings(|_| Ok(restoration.settings.clone()))).await?;
-        (describe_differences(&old, &new)?.iter()).try_for_each(print_line)?;
-        for operation in &restoration.operations {
-            operator.operate(operation.clone()).await?;
-            print_done(operation)?;
+        let (plan, description) = self.plan(operator, client).await?;
+        if let Some(Operation::Configure(settings)) = plan.operations.first() {
+            let [old, new] = operator.preview_settings(|_| Ok(settings.clone())).await?;
+            (describe_differences(&old, &new)?.iter()).try_for_each(print_line)?;
         }
-        models::load_model(operator, restoration.model, false).await?;
-        if let Some(operation) = restoration.continuation {
-            operator.operate(operation.clone()).await?;
-            print_done(&operation)?;
-        }
+        plan.run(operator).await?;
         print_line(format_args!(
-            "done: restore {} of the export; `proofgate operator resume` opens round 1",
-            restoration.description
+            "done: restore {description} of the export; `proofgate operator resume` opens round 1"
         ))
     }
 
+    /// Returns what a restore orders, and which model that is.
     pub(super) async fn plan(
-        self,
+        mut self,
         operator: &Operator,
         client: &ClientOptions,
-    ) -> anyhow::Result<Plan> {
-        let Restoration {
-            settings,
-            mut operations,
-            model,
-            continuation,
-            ..
-        } = self.read_restoration(operator, client).await?;
-        operations.insert(0, Operation::Configure(settings));
-        operations.push(Operation::from_model(&model.0, &model.1)?);
-        operations.extend(continuation);
-        Ok(Plan {
-            operations,
-            model: Some(model),
-            ..Plan::default()
-        })
-    }
-
-    async fn read_restoration(
-        &self,
-        operator: &Operator,
-        client: &ClientOptions,
-    ) -> anyhow::Result<Restoration> {
-        let point = read_restore_point(&self.export, self.round)
+    ) -> anyhow::Result<(Plan, String)> {
+        let mut point = read_restore_point(&self.export, self.round)
             .with_context(|| format!("cannot restore from {}", self.export.display()))?;
         for omission in &point.omissions {
             tracing::warn!("the export lacks {}", omission.escape_debug());
@@ -96,28 +75,26 @@ impl RestoreOptions {
                 gap.escape_debug()
             );
         }
-        let banks = read_bank_keys(operator, &self.certificates)?;
-        for (bank, key) in &banks {
-            ensure!(
-                !point.roster.exclusions.revoked_keys.contains(key),
-                "the key of bank {bank} is revoked in the export; remove its certificate from --banks"
-            );
-        }
+        let banks = self.select_banks(operator, &mut point)?;
         ensure!(
             !models::have_rounds_begun(operator).await?,
             "training has begun in this cluster; `proofgate operator rollback ROUND --export DIRECTORY` restores one of its own rounds"
         );
-        let [model, optimizer_state] = point.files;
-        let model = (
-            Model::decode(model)?,
-            OptimizerState::decode(optimizer_state)?,
-        );
+        if let Some(last) = point.chain.get_orders().last() {
+            print_line(format_args!(
+                "the export's last order is of {}. Check that none of its {} banks was revoked since; --revoke leaves one out",
+                format_unix_time(last.statement.unix_time_s),
+                banks.len()
+            ))?;
+        }
 
-        let mut operations = Vec::new();
+        let ordered = operator.get_ordered_state().await?;
+        let mut operations = vec![Operation::Configure(point.settings.clone())];
+        operations.extend(list_revocations(&point, &ordered));
         if let Some(BankSizes {
             mut sizes,
             class_floor,
-        }) = point.sizes
+        }) = point.chain.find_sizes()
         {
             // An order needs a size for every enrolled bank, so the banks without one are enrolled after it.
             let mut sized_banks = banks.clone();
@@ -125,20 +102,117 @@ impl RestoreOptions {
             sizes.retain(|bank, _| sized_banks.iter().any(|(sized, _)| sized == bank));
             let own_floor = load_consortium(&client.load_config()?.consortium)?.get_class_floor();
             let class_floor = class_floor.max(own_floor);
-            let signed = operator.get_ordered_state().await?.chain.find_sizes();
+            let signed = ordered.chain.find_sizes();
             if !sizes.is_empty() && signed.is_none_or(|signed| signed.sizes != sizes) {
                 operations.push(Operation::Enroll(sized_banks));
                 operations.push(Operation::SetSizes(Some(BankSizes { sizes, class_floor })));
             }
         }
         operations.push(Operation::Enroll(banks));
-        operations.extend(point.checkpoint_policy.map(Operation::SetCheckpoints));
-        Ok(Restoration {
-            settings: point.settings,
+        operations.extend(list_readers(&point, &ordered));
+        let policy = point.chain.list_checkpoint_policies().next();
+        operations.extend(policy.map(Operation::SetCheckpoints));
+        let [model, optimizer_state] = point.files.clone();
+        let (model, optimizer_state) = (
+            Model::decode(model)?,
+            OptimizerState::decode(optimizer_state)?,
+        );
+        operations.push(Operation::from_model(&model, &optimizer_state)?);
+        operations.extend(point.prior_training.map(Operation::ContinueTraining));
+
+        let models = ModelSources {
+            files: Some(point.files),
+            export: Some(self.export),
+        };
+        let mut promotions = Vec::new();
+        for (.., promotion) in point.chain.list_promotions() {
+            // Without it, its tag would name an earlier model than the one that was approved last.
+            match models.find_files(promotion.state) {
+                Ok(_) => promotions.push(Operation::Promote(promotion.clone())),
+                Err(error) => ensure!(
+                    self.accept_gaps,
+                    "cannot {promotion}: {error}. With --accept-gaps, that promotion is left out"
+                ),
+            }
+        }
+        let restored_count = ordered.chain.list_promotions().count();
+        operations.extend(promotions.into_iter().skip(restored_count));
+        let plan = Plan {
             operations,
-            model,
-            continuation: point.prior_training.map(Operation::ContinueTraining),
-            description: point.description,
-        })
+            models,
+            ..Plan::default()
+        };
+        Ok((plan, point.description))
     }
+
+    /// Adds `--revoke` to the roster of `point`, and returns the banks to enroll.
+    fn select_banks(
+        &mut self,
+        operator: &Operator,
+        point: &mut RestorePoint,
+    ) -> anyhow::Result<Vec<(BankId, PublicKey)>> {
+        let roster = &mut point.roster;
+        for principal in BTreeSet::from_iter(self.revoked.drain(..)) {
+            if principal.role == Role::Bank {
+                let enrollment =
+                    (roster.banks.remove(&BankId(principal.id))).with_context(|| {
+                        format!("--revoke: {principal} is not enrolled in the export")
+                    })?;
+                roster.exclusions.revoked_keys.insert(enrollment.key);
+            } else {
+                roster.exclusions.revoked_principals.insert(principal);
+            }
+        }
+        if self.certificates.is_empty() {
+            return Ok(roster.list_keys().collect());
+        }
+        let banks = read_bank_keys(operator, &self.certificates)?;
+        for (bank, key) in &banks {
+            ensure!(
+                !roster.exclusions.revoked_keys.contains(key),
+                "the key of bank {bank} is revoked in the export; remove its certificate from --banks"
+            );
+        }
+        Ok(banks)
+    }
+}
+
+/// Repeats the revocations of `point`, since their certificates stay valid under the same authority. Only a
+/// committee admits a coordinator, and the founders have chosen the ids that the new cluster has pinned.
+fn list_revocations(point: &RestorePoint, ordered: &OrderedState) -> Vec<Operation> {
+    let (old, new) = (&point.roster.exclusions, &ordered.roster.exclusions);
+    let keys = &old.revoked_keys - &new.revoked_keys;
+    let principals = (old.revoked_principals.difference(&new.revoked_principals)).filter(|&&it| {
+        let is_pinned = (ordered.chain.get_key(it).or(ordered.registry.get_key(it))).is_some();
+        if is_pinned {
+            tracing::warn!(
+                "{it} is revoked in the export, and pinned in this cluster; revoke it unless it has a new key"
+            );
+        }
+        !is_pinned && it.role != Role::Coordinator
+    });
+    let keys = (!keys.is_empty()).then_some(Operation::RevokeKeys(keys));
+    (keys.into_iter())
+        .chain(principals.copied().map(Operation::Revoke))
+        .collect()
+}
+
+/// Pins the readers and the auditors of `point` again, as far as their sites exist. The founders choose who may give orders.
+fn list_readers(point: &RestorePoint, ordered: &OrderedState) -> Vec<Operation> {
+    let is_pinned = |operator, key| {
+        (ordered.chain.list_operators()).any(|pinned| pinned.0 == operator || pinned.1 == key)
+    };
+    let has_site = |site| ordered.registry.list_nodes().any(|(_, it)| it.site == site);
+    let orders = point.chain.get_orders().iter();
+    let latest = BTreeMap::from_iter(orders.filter_map(|it| match &it.statement.operation {
+        Operation::SetOperator(operator, grant) => Some((operator.id, (*operator, grant))),
+        _ => None,
+    }));
+    Vec::from_iter(latest.into_values().filter_map(|(operator, grant)| {
+        let is_restored = grant.role <= OperatorRole::Auditor
+            && grant.site.is_none_or(has_site)
+            && !point.roster.is_revoked(operator.get_principal())
+            && !is_pinned(operator.get_principal(), operator.key);
+        is_restored.then(|| Operation::SetOperator(operator, grant.clone()))
+    }))
 }

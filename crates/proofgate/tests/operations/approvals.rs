@@ -21,13 +21,10 @@ use crate::support::{
 
 /// The RPCs that each role adds to those of the role before it.
 const RPCS_BY_ROLE: [(OperatorRole, &str); 4] = [
-    (
-        OperatorRole::Reader,
-        "GetRound AwaitCertificate ListCertificates GetAnnouncement ReadBlob",
-    ),
+    (OperatorRole::Reader, "GetPromotion ReadBlob"),
     (
         OperatorRole::Auditor,
-        "ListOrders ReadProof GetChainHead ListRevokedCoordinators GetStatus GetRoundDetail ListBankOutcomes GetAdministration GetRetained",
+        "GetRound AwaitCertificate ListCertificates GetAnnouncement ListOrders ReadProof GetChainHead ListRevokedCoordinators GetStatus GetRoundDetail ListBankOutcomes GetAdministration GetRetained",
     ),
     (OperatorRole::Operator, "Operate LoadModel FindOrder"),
     (OperatorRole::Admin, "SignCharter ReadState"),
@@ -36,7 +33,7 @@ const RPCS_BY_ROLE: [(OperatorRole, &str); 4] = [
 const SELF_CHECKING_RPCS: &str = "AddProposal ListProposals ReadTranscript LimitSeals Freeze Resolve SignReceipts SignAnnouncement InstallRestart";
 
 /// Creates the directory of `operator-ID`, with a certificate that no order names.
-fn create_operator(cluster: &TestCluster, id: u32) -> Shell {
+pub fn create_operator(cluster: &TestCluster, id: u32) -> Shell {
     let (directory, principal) = (cluster.get_directory(), Principal::new(Role::Operator, id));
     let shell = Shell::new(directory.get_path().join(principal.to_string()));
     let authority = directory.load_authority().unwrap();
@@ -163,7 +160,9 @@ async fn auditor_reads_and_exports_but_orders_nothing() {
     let [reader, auditor] = [2, 3].map(|id| create_operator(&cluster, id));
     cluster.run_operator(&format_addition(&reader, "--role reader --tasks default"));
     cluster.run_operator(&format_addition(&auditor, "--role auditor"));
-    reader.run_script("proofgate model get --output model.safetensors");
+    cluster.run_operator("promote 1 --tag production");
+    reader.run_script("proofgate model get --tag production --output model.safetensors");
+    reader.expect_error("proofgate model get --output latest", "has the role reader");
     reader.expect_error("proofgate operator log", "has the role reader");
     auditor.run_script(
         "proofgate status

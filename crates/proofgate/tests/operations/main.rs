@@ -21,6 +21,7 @@ mod membership;
 mod monitoring;
 mod orders;
 mod page;
+mod promotions;
 mod releases;
 mod repeated_submit;
 mod replacement;

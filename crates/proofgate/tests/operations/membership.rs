@@ -328,7 +328,7 @@ async fn committee_grows_to_four_and_evicts_its_leader_while_banks_train() {
 }
 
 /// Follows the guide's steps, and kills `old` afterwards.
-async fn replace_coordinator(cluster: &TestCluster, old: Principal) {
+pub async fn replace_coordinator(cluster: &TestCluster, old: Principal) {
     let new = start_newcomer(cluster);
     cluster.run_operator(&format!("replace-coordinator {old} --with new.toml"));
     let is_replaced = |voters: &[CoordinatorId]| {

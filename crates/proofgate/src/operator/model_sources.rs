@@ -1,0 +1,43 @@
+//! Finds the files of a model that an order names, and that the cluster lacks.
+
+use std::path::PathBuf;
+
+use proofgate_client::{Error, ModelFiles, get_model_files};
+use proofgate_core::{BlobRef, ModelState};
+use proofgate_model::{Model, OptimizerState};
+
+use crate::export::find_exported_model;
+
+#[derive(Default)]
+pub struct ModelSources {
+    pub files: Option<ModelFiles>,
+    pub export: Option<PathBuf>,
+}
+
+impl ModelSources {
+    pub fn from_model((model, optimizer_state): &(Model, OptimizerState)) -> Self {
+        Self {
+            files: Some(get_model_files(model, optimizer_state)),
+            export: None,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.files.is_none() && self.export.is_none()
+    }
+
+    pub fn find_files(&self, state: ModelState) -> Result<ModelFiles, Error> {
+        let is_match = |files: &&ModelFiles| {
+            files.each_ref().map(|bytes| BlobRef::compute(bytes)) == state.list_blobs()
+        };
+        match (self.files.as_ref().filter(is_match), &self.export) {
+            (Some(files), _) => Ok(files.clone()),
+            (None, Some(path)) => find_exported_model(path, state)
+                .map_err(|error| Error::NotFound(format!("{error:#}"))),
+            (None, None) => Err(Error::NotFound(format!(
+                "the cluster does not keep model {}; --export DIRECTORY reads it from an export",
+                state.model.hash
+            ))),
+        }
+    }
+}
