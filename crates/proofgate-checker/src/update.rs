@@ -12,6 +12,8 @@ const MAX_COORDINATE_BOUND: u32 = 32767;
 const SPARSE_BLOCK_LENGTH: usize = 64;
 /// This many consecutive coordinates of a training update have one scale.
 const TRAINING_ROW_LENGTH: usize = 1_024;
+/// The period of a repeating update, in the longest rows that a proof of its dimension may have.
+const PERIOD_ROW_COUNT: usize = 6;
 /// The coordinates left at zero for [`raise_norm`]. The greedy sum of squares of an integer below 2^30 has fewer terms.
 const RESERVED_COORDINATE_COUNT: usize = 12;
 
@@ -73,6 +75,8 @@ pub enum UpdateKind {
     Mixed,
     /// Like an update of a dense network: rows differ widely in scale, and all updates share a gradient.
     Training,
+    /// The start of a training update, repeated. A simulated bank proves it several times as fast.
+    Repeating,
 }
 
 /// A deliberate violation of the bounds.
@@ -169,8 +173,11 @@ impl UpdateDescriptor {
         };
         let drawn_end = self.dimension.saturating_sub(reserved_count).max(1);
         let budget = norm_limit.saturating_sub(first_magnitude.pow(2));
-        let mut budget =
-            draw_coordinates(&mut values[1..drawn_end], kind, bound, budget, &mut random);
+        let drawn = &mut values[1..drawn_end];
+        let mut budget = match kind {
+            UpdateKind::Repeating => repeat_coordinates(drawn, bound, budget, &mut random),
+            _ => draw_coordinates(drawn, kind, bound, budget, &mut random),
+        };
         if is_norm_exact {
             let first_index = usize::from(first_magnitude > bound);
             budget = raise_norm(&mut values[first_index..], bound, budget, &mut random);
@@ -181,7 +188,7 @@ impl UpdateDescriptor {
                 *value += if *value < 0 { -1 } else { 1 };
             }
         }
-        if kind != UpdateKind::Training {
+        if !matches!(kind, UpdateKind::Training | UpdateKind::Repeating) {
             values.rotate_right(random.draw_index(self.dimension));
         }
         Ok(values)
@@ -196,6 +203,21 @@ impl UpdateDescriptor {
     fn get_norm_limit(&self) -> u64 {
         self.bounds.squared_l2_bound.min(self.get_norm_capacity())
     }
+}
+
+/// Does the same as [`draw_coordinates`] with one period of a training update, and repeats it.
+fn repeat_coordinates(values: &mut [i32], bound: u64, budget: u64, random: &mut SplitMix64) -> u64 {
+    let leaf_count = values.len() + 2 * (MAX_COORDINATE_BOUND as usize + 1);
+    let row_length = 8 << (leaf_count.next_power_of_two().ilog2() / 2);
+    let (first, rest) = values.split_at_mut(values.len().min(PERIOD_ROW_COUNT * row_length));
+    let period_count = 1 + rest.len().div_ceil(first.len().max(1)) as u64;
+    let share = budget / period_count;
+    draw_coordinates(first, UpdateKind::Training, bound, share, random);
+    for period in rest.chunks_mut(first.len().max(1)) {
+        period.copy_from_slice(&first[..period.len()]);
+    }
+    let squares = values.iter().map(|value| value.pow(2) as u64);
+    budget - squares.sum::<u64>()
 }
 
 /// Draws coordinates of magnitude at most `bound` whose squares sum to at most `budget`. Returns the unused budget.

@@ -5,7 +5,7 @@ mod resend;
 
 use std::{
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
@@ -15,7 +15,7 @@ use proofgate_core::{
     Submission, state::Phase,
 };
 use proofgate_model::Model;
-use proofgate_proof::{prepare_prover, prove};
+use proofgate_proof::{ProveError, ProvenUpdate, RoundContext, prepare_prover, prove};
 use proofgate_proto::{
     bank::{CurrentRound, RoundInfo},
     upload::EAGER_BYTES,
@@ -37,6 +37,8 @@ use crate::{
 /// A larger body stays on disk until a node asks for it.
 const MAX_RESIDENT_BODY_BYTES: usize = 256 * 1_024;
 
+type Prover = fn(&RoundContext, u32, &[i16]) -> Result<ProvenUpdate, ProveError>;
+
 /// A member bank. Clones share their state. Every call may be cancelled and repeated.
 #[derive(Clone)]
 pub struct Bank(Arc<BankState>);
@@ -46,6 +48,7 @@ struct BankState {
     store: Store,
     models: Arc<ModelHolder>,
     history: Mutex<History>,
+    prover: OnceLock<Prover>,
 }
 
 /// What this process has done. After a restart, the store and the cluster supply the same facts.
@@ -76,7 +79,14 @@ impl Bank {
             store,
             models,
             history: Mutex::default(),
+            prover: OnceLock::new(),
         })))
+    }
+
+    /// Proves with `prover` from now on. For simulations; only the first call has an effect.
+    #[doc(hidden)]
+    pub fn replace_prover(&self, prover: Prover) {
+        _ = self.0.prover.set(prover);
     }
 
     /// Returns the bank's id.
@@ -473,6 +483,7 @@ impl Bank {
             .map_err(|error| Error::Inconsistent(error.to_string()))?;
         let (values, clipping) = update.encode(announcement)?;
         let bank = self.get_id();
+        let prove = self.0.prover.get().copied().unwrap_or(prove);
         let proven = prove(&context, bank.0, &values)
             .map_err(|error| Error::Unprovable(error.to_string()))?;
         let submission = Submission::sign(

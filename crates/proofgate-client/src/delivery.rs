@@ -2,7 +2,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Weak},
+    sync::{Arc, OnceLock, Weak},
 };
 
 use bytes::Bytes;
@@ -27,6 +27,11 @@ struct Interner<T>(Mutex<BTreeMap<Digest, Weak<T>>>);
 
 static MODELS: Interner<Model> = Interner(Mutex::new(BTreeMap::new()));
 static OPTIMIZER_STATES: Interner<OptimizerState> = Interner(Mutex::new(BTreeMap::new()));
+/// The banks of a process take each server step once.
+static DERIVATIONS: Interner<Derivation> = Interner(Mutex::new(BTreeMap::new()));
+
+/// The verified result of the server step that a certificate names.
+type Derivation = OnceLock<Result<(Model, OptimizerState), String>>;
 
 impl<T> Interner<T> {
     /// Returns the shared copy of `value`, which the caller has verified against `blob`.
@@ -60,6 +65,8 @@ pub(crate) struct ModelHolder {
     delivery: ModelDelivery,
     model: Mutex<CachedValue<Model>>,
     optimizer_state: Mutex<CachedValue<OptimizerState>>,
+    /// Keeps the latest derivation for the other banks of the process.
+    derivation: Mutex<CachedValue<Derivation>>,
     /// The latest round that the bank joined, unless its model comes with the certificate.
     joined: Mutex<Option<Arc<JoinedRound>>>,
     /// The stream that has followed the latest certificate, and its blob.
@@ -78,6 +85,7 @@ impl ModelHolder {
             delivery,
             model: Mutex::new(CachedValue(None)),
             optimizer_state: Mutex::new(CachedValue(None)),
+            derivation: Mutex::new(CachedValue(None)),
             joined: Mutex::default(),
             result_stream: Mutex::default(),
         })
@@ -302,7 +310,15 @@ impl ModelHolder {
                 expected,
             )
         };
-        let (model, state) = match run_computation(derive).await {
+        let key = BlobRef::compute(&certificate.compute_digest().0);
+        let held = DERIVATIONS.intern(key, Derivation::new());
+        let derivation = held.find(key).expect("the derivation was just stored");
+        *self.derivation.lock() = held;
+        let derive_once = move || {
+            let derived = derivation.get_or_init(|| derive().map_err(|error| error.to_string()));
+            derived.clone()
+        };
+        let (model, state) = match run_computation(derive_once).await {
             Ok(derived) => derived,
             Err(cause) => {
                 tracing::warn!(

@@ -5,12 +5,36 @@
 use std::iter::{repeat, repeat_n};
 
 use crate::arithmetic::field::Scalar;
+use crate::error::ProveError;
 use crate::layout::parameters::RoundContext;
+use crate::layout::segment::SegmentParameters;
 use crate::primitives::generators::{Generators, decompress_point};
 use crate::primitives::stream::StreamKey;
+use crate::prover::row_map::RowMap;
 use crate::prover::stages::{Prover, Stage};
 use crate::prover::witness::Witness;
-use crate::prover::{ProvenUpdate, prove_segments};
+use crate::prover::{ProvenUpdate, check_bounds, prove_segments};
+
+/// Does the same as [`prove`](crate::prove), but computes the commitment and the lookup of equal rows
+/// once. Its running time therefore reveals how many distinct rows `update` has.
+pub fn prove_distinct_rows(
+    context: &RoundContext,
+    bank: u32,
+    update: &[i16],
+) -> Result<ProvenUpdate, ProveError> {
+    check_bounds(&context.parameters, update)?;
+    Ok(prove_packed(context, bank, update, |_, _| {}))
+}
+
+/// Returns a witness that stores equal rows once.
+pub(crate) fn store_distinct_rows<'a>(
+    parameters: &'a SegmentParameters,
+    update: &'a [i16],
+) -> Witness<'a> {
+    let rows = Vec::from_iter(update.chunks(parameters.column_count));
+    let find_source = |row| (0..row).find(|&it| rows[it] == rows[row]).unwrap_or(row);
+    Witness::from_rows(parameters, update, RowMap::new(parameters, find_source))
+}
 
 /// Proves `update` without checking its bounds. The result is valid if both bounds hold.
 ///
@@ -73,7 +97,7 @@ fn prove_packed(
         context.parameters.get_dimension(),
         "the update must have the round's dimension"
     );
-    let witnesses = Witness::create_all(&context.parameters, update);
+    let witnesses = Witness::create_all(&context.parameters, update, store_distinct_rows);
     prove_altered(context, bank, &witnesses, StreamKey::generate(), alter)
 }
 

@@ -79,6 +79,10 @@ impl BankProcess {
         })
     }
 
+    pub fn get_pid(&self) -> u32 {
+        self.child.0.id()
+    }
+
     /// Returns the next line. If the child has exited, the error quotes the end of its log.
     pub async fn read_line(&mut self) -> anyhow::Result<String> {
         self.lines.next_line().await?.with_context(|| {

@@ -128,7 +128,9 @@ fn respects_or_minimally_exceeds_any_bounds() {
                     coordinate_bound,
                     squared_l2_bound: squared_l2_bound.max(1),
                 };
-                for (seed, kind) in (0..50).zip(KINDS.into_iter().chain([Training]).cycle()) {
+                for (seed, kind) in
+                    (0..50).zip(KINDS.into_iter().chain([Training, Repeating]).cycle())
+                {
                     assert_norms(UpdateDescriptor {
                         seed,
                         kind,

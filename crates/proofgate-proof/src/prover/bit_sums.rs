@@ -76,12 +76,12 @@ impl ColumnTables {
         })
     }
 
-    /// Returns `<row, G>` for every row of the leaf matrix.
+    /// Returns `<row, G>` for every stored row.
     pub fn sum_leaf_rows(&self, witness: &Witness) -> SecretPoints {
         let parameters = witness.parameters;
         let (window_len, windows, groups, high_sums) = match &self.method {
             Method::Tables(tables) => {
-                let windows = list_windows(parameters, 1, None);
+                let windows = list_windows(witness, 1, None);
                 let sums = tables.sum_subsets(&windows, |window, columns| {
                     let values = witness.get_leaf_row(window.row)[columns].iter();
                     values.rfold(0, |subset, value| 2 * subset + (value >> window.shift & 1))
@@ -89,9 +89,10 @@ impl ColumnTables {
                 (1, windows, vec![sums], None)
             }
             Method::Buckets(multiples) => {
-                let split = OutlierSplit::select(parameters);
-                let (window_len, group_len) = select_bucket_layout(parameters, split);
-                let windows = list_windows(parameters, window_len, split);
+                let split = OutlierSplit::select(parameters)
+                    .filter(|_| witness.rows.get_len() == parameters.get_leaf_row_count());
+                let (window_len, group_len) = select_bucket_layout(witness, split);
+                let windows = list_windows(witness, window_len, split);
                 // The high parts are the longest task, so they start first.
                 let tasks = once(None).chain(windows.chunks(group_len).map(Some));
                 let mut results = witness.executor.map(tasks, |group| match group {
@@ -111,10 +112,7 @@ impl ColumnTables {
                 )
             }
         };
-        let mut sums = Zeroizing::new(vec![
-            SecretPoint::default();
-            parameters.get_leaf_row_count()
-        ]);
+        let mut sums = Zeroizing::new(vec![SecretPoint::default(); witness.rows.get_len()]);
         let terms = groups.iter().flat_map(|group| group.iter()).rev();
         for (window, term) in windows.iter().rev().zip(terms) {
             sums[window.row].0 = sums[window.row].0.xdouble(window_len as u32) + term.0;
@@ -201,13 +199,9 @@ pub fn derive_half_generators(label: &str, count: usize) -> Vec<Point> {
 }
 
 /// Covers the largest possible value of each row with windows of `window_len` bits.
-fn list_windows(
-    parameters: &SegmentParameters,
-    window_len: usize,
-    split: Option<OutlierSplit>,
-) -> Vec<Window> {
-    let row_count = parameters.get_row_count();
-    let largest_multiplicity = (row_count * parameters.column_count) as u32;
+fn list_windows(witness: &Witness, window_len: usize, split: Option<OutlierSplit>) -> Vec<Window> {
+    let (parameters, row_count) = (witness.parameters, witness.rows.update_rows.len());
+    let largest_multiplicity = (parameters.get_row_count() * parameters.column_count) as u32;
     let list_row_windows = |row: usize| {
         let table_len = parameters.digits.get_table_lens().get(row / row_count);
         let maximum = table_len.map_or(largest_multiplicity, |len| len - 1);
@@ -219,20 +213,17 @@ fn list_windows(
             .step_by(window_len)
             .map(move |shift| Window { row, shift, split })
     };
-    (0..parameters.get_leaf_row_count())
+    (0..witness.rows.get_len())
         .flat_map(list_row_windows)
         .collect()
 }
 
 /// Returns the bits per window and the windows per group that take the fewest additions.
-fn select_bucket_layout(
-    parameters: &SegmentParameters,
-    split: Option<OutlierSplit>,
-) -> (usize, usize) {
+fn select_bucket_layout(witness: &Witness, split: Option<OutlierSplit>) -> (usize, usize) {
     let layouts = (1..=MAX_WINDOW_LEN).flat_map(|window_len| {
-        let window_count = list_windows(parameters, window_len, split).len();
+        let window_count = list_windows(witness, window_len, split).len();
         (1..=MAX_GROUP_LEN).map(move |group_len| {
-            let group_cost = window_len * parameters.column_count + (1 << (group_len - 1));
+            let group_cost = window_len * witness.parameters.column_count + (1 << (group_len - 1));
             (
                 window_count.div_ceil(group_len) * group_cost,
                 (window_len, group_len),

@@ -33,7 +33,7 @@ pub fn commit_rows(
     let parameters = witness.parameters;
     let row_count = parameters.get_row_count();
     let tables = ColumnTables::get(parameters);
-    let mut sums = tables.sum_leaf_rows(witness);
+    let mut sums = witness.rows.expand_values(&tables.sum_leaf_rows(witness));
     let (low_sums, proof_sums) = sums.split_at_mut(row_count);
     let offset = tables.half_sum * (2 * u64::from(parameters.get_coordinate_bound()));
     for (row, sum) in low_sums.iter_mut().enumerate() {

@@ -16,7 +16,8 @@ pub struct Gram(Vec<SecretScalars>);
 
 impl Gram {
     pub fn new(witness: &Witness) -> Self {
-        let rows = 0..witness.parameters.get_row_count();
+        let update_rows = &witness.rows.update_rows;
+        let rows = 0..update_rows.len();
         let multiply_band = |start: usize| {
             let band = start..rows.end.min(start + BAND_ROW_COUNT);
             let create_row = |row| Zeroizing::new(Vec::with_capacity(row + 1));
@@ -24,7 +25,8 @@ impl Gram {
             for other in 0..band.end {
                 for (row, products) in band.clone().zip(&mut products) {
                     if other <= row {
-                        let [left, right] = [row, other].map(|row| witness.get_update_row(row));
+                        let [left, right] =
+                            [row, other].map(|row| witness.get_update_row(update_rows[row]));
                         products.push(Scalar::from(multiply_coordinates(left, right)));
                     }
                 }
@@ -33,13 +35,13 @@ impl Gram {
         };
         let bands = (witness.executor).map(rows.clone().step_by(BAND_ROW_COUNT), multiply_band);
         let triangle = Vec::from_iter(bands.into_iter().flatten());
-        let complete_row = |row: usize| {
-            let entries = rows
-                .clone()
-                .map(|column| triangle[row.max(column)][row.min(column)]);
+        let indices = &witness.rows.indices[..witness.parameters.get_row_count()];
+        let complete_row = |&row: &usize| {
+            let entries =
+                (indices.iter()).map(|&column| triangle[row.max(column)][row.min(column)]);
             Zeroizing::new(entries.collect())
         };
-        Self(rows.clone().map(complete_row).collect())
+        Self(indices.iter().map(complete_row).collect())
     }
 
     /// Returns the constant and leading coefficients of the squared norm in the lowest row variable.

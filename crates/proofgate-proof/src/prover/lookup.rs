@@ -15,7 +15,6 @@ use super::sumcheck::Sender;
 use super::witness::Witness;
 use crate::arithmetic::field::Scalar;
 use crate::arithmetic::multilinear::build_equality_table;
-use crate::arithmetic::parallel::Executor;
 use crate::arithmetic::unreduced::WideSum;
 use crate::protocol::messages::Children;
 
@@ -32,7 +31,7 @@ pub fn prove_lookup(witness: &Witness, sender: &mut Sender) {
     let mut trees = executor.map(list_row_groups(witness), |rows| {
         Subtrees::new(witness, rows, thetas)
     });
-    let mut top_layers = build_top_layers(&trees);
+    let mut top_layers = build_top_layers(witness, &trees);
     let row_variable_count = top_layers.len() - 1;
     let mut children = Zeroizing::new(top_layers.pop().expect("the root is a layer")[0]);
     sender.send_children(*children);
@@ -40,7 +39,7 @@ pub fn prove_lookup(witness: &Witness, sender: &mut Sender) {
         let mut sumcheck = LayerSumcheck::new(sender, &children);
         let layer = top_layers
             .pop()
-            .unwrap_or_else(|| sumcheck.bind_subtrees(&mut trees, row_variable_count, executor));
+            .unwrap_or_else(|| sumcheck.bind_subtrees(witness, &mut trees, row_variable_count));
         *children = sumcheck.bind_rows(layer);
         sender.send_children(*children);
     }
@@ -49,7 +48,7 @@ pub fn prove_lookup(witness: &Witness, sender: &mut Sender) {
 }
 
 /// Returns the layers from the roots of the subtrees up to the root.
-fn build_top_layers(trees: &[Subtrees]) -> Vec<Layer> {
+fn build_top_layers(witness: &Witness, trees: &[Subtrees]) -> Vec<Layer> {
     let row_count = trees.iter().map(|tree| tree.rows.len()).sum();
     let mut roots = Zeroizing::new(Vec::with_capacity(row_count));
     roots.extend(trees.iter().flat_map(Subtrees::list_root_children));
@@ -65,7 +64,7 @@ fn build_top_layers(trees: &[Subtrees]) -> Vec<Layer> {
         };
         (layer.len() > 1).then(|| Zeroizing::new(layer.chunks(2).map(add_pair).collect()))
     };
-    successors(Some(roots), build_parents).collect()
+    successors(Some(witness.rows.expand_values(&roots)), build_parents).collect()
 }
 
 fn multiply_crosswise(children: &Children) -> Scalar {
@@ -112,17 +111,17 @@ impl<'a, 'b> LayerSumcheck<'a, 'b> {
     /// Binds the variables within the subtrees, and returns the children that remain of each row.
     fn bind_subtrees(
         &mut self,
+        witness: &Witness,
         trees: &mut [Subtrees],
         row_variable_count: usize,
-        executor: Executor,
     ) -> Layer {
         let round_count = self.point.len() - row_variable_count;
         let lambda = Lambda::new(self.lambda, self.inverses[self.point.len()]);
         let row_weights = build_equality_table(&self.point[round_count..]);
-        let padding_term = self.lambda
-            * row_weights[trees.last().map_or(0, |tree| tree.rows.end)..]
-                .iter()
-                .sum::<Scalar>();
+        let part_count = trees.last().map_or(0, |tree| tree.rows.end) / witness.rows.get_len();
+        let padding_weights = &row_weights[part_count * witness.rows.indices.len()..];
+        let padding_term = self.lambda * padding_weights.iter().sum::<Scalar>();
+        let row_weights = witness.rows.merge_weights(&row_weights, part_count);
         let mut blocks = Vec::from_iter(
             trees
                 .iter_mut()
@@ -133,7 +132,7 @@ impl<'a, 'b> LayerSumcheck<'a, 'b> {
         for _ in 0..round_count {
             weights = remove_variable(&weights);
             let packed_weights = Vec::from_iter(weights.iter().map(Packed::broadcast));
-            let sums = Zeroizing::new(executor.map(&mut blocks, |block| {
+            let sums = Zeroizing::new(witness.executor.map(&mut blocks, |block| {
                 block.run_round(challenge.as_ref(), &packed_weights)
             }));
             let [constant, leading] = [0, 1].map(|index| sums.iter().map(|sums| sums[index]).sum());
@@ -144,7 +143,7 @@ impl<'a, 'b> LayerSumcheck<'a, 'b> {
         let mut layer = Zeroizing::new(Vec::with_capacity(row_weights.len()));
         let challenge = challenge.expect("the layer is below the roots of the subtrees");
         layer.extend(blocks.iter_mut().flat_map(|block| block.finish(&challenge)));
-        layer
+        witness.rows.expand_values(&layer)
     }
 
     /// Binds the remaining variables, and returns the final children.

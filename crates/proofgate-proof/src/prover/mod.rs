@@ -8,6 +8,7 @@ mod lookup;
 pub mod outliers;
 pub mod packed;
 mod prefetch;
+pub mod row_map;
 mod secret_point;
 pub mod stages;
 mod subset_sums;
@@ -58,7 +59,7 @@ pub fn prove(
     update: &[i16],
 ) -> Result<ProvenUpdate, ProveError> {
     check_bounds(&context.parameters, update)?;
-    let witnesses = Witness::create_all(&context.parameters, update);
+    let witnesses = Witness::create_all(&context.parameters, update, Witness::new);
     prove_segments(
         context,
         bank,
@@ -150,7 +151,7 @@ fn join_commitments(provers: &mut [Prover]) {
     }
 }
 
-fn check_bounds(parameters: &Parameters, update: &[i16]) -> Result<(), ProveError> {
+pub fn check_bounds(parameters: &Parameters, update: &[i16]) -> Result<(), ProveError> {
     if update.len() != parameters.get_dimension() {
         return Err(ProveError::Dimension {
             expected: parameters.get_dimension(),

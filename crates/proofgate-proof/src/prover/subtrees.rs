@@ -37,11 +37,12 @@ struct Shape {
 }
 
 impl Shape {
-    fn new(parameters: &SegmentParameters) -> Self {
-        let row_len = parameters.column_count.min(MAX_ROW_LEN);
+    fn new(witness: &Witness) -> Self {
+        let column_count = witness.parameters.column_count;
+        let row_len = column_count.min(MAX_ROW_LEN);
         Self {
             row_len,
-            rows_per_digit: parameters.get_row_count() * parameters.column_count / row_len,
+            rows_per_digit: witness.rows.update_rows.len() * column_count / row_len,
         }
     }
 }
@@ -51,7 +52,7 @@ pub fn list_row_groups(witness: &Witness) -> Vec<Range<usize>> {
     let Shape {
         row_len,
         rows_per_digit,
-    } = Shape::new(witness.parameters);
+    } = Shape::new(witness);
     let digit_count = witness.parameters.digits.count;
     (0..digit_count)
         .map(|digit| (digit * rows_per_digit, (digit + 1) * rows_per_digit))
@@ -70,7 +71,7 @@ impl<'a> Subtrees<'a> {
         let Shape {
             row_len,
             rows_per_digit,
-        } = Shape::new(parameters);
+        } = Shape::new(witness);
         // The lanes after the last row repeat it, and their results are ignored.
         let starts = array::from_fn(|lane| (rows.start + lane).min(rows.end - 1) * row_len);
         let values = starts.map(|start| &witness.leaves[start..][..row_len]);
@@ -89,6 +90,7 @@ impl<'a> Subtrees<'a> {
                 add_fractions(node, &*children);
             }
         } else {
+            let starts = starts.map(|start| start - thetas.len() * rows_per_digit * row_len);
             write_table_leaves(parameters, starts, values, thetas, &mut nodes[len..]);
         }
         for index in (2..len).rev() {
@@ -163,8 +165,6 @@ fn write_table_leaves(
     leaves: &mut [Fraction],
 ) {
     let digits = &parameters.digits;
-    let starts =
-        starts.map(|start| start - parameters.get_digit_row_count() * parameters.column_count);
     let [first_end, last_end] = [1, digits.count].map(|digit| digits.get_table_start(digit));
     let numerator_map = LinearMap::new([Scalar::ONE]);
     let denominator_map = LinearMap::new([Scalar::ONE, -thetas[0], -thetas[digits.count - 1]]);

@@ -61,7 +61,7 @@ fn prove_mixed(bank_count: u32) -> (Round, Vec<ProvenUpdate>) {
 
 fn prove_equal(values: &[i16], alter: impl FnMut(Stage, &mut Prover)) -> ProvenUpdate {
     let context = create_round(&EQUAL).context;
-    let witnesses = Witness::create_all(&context.parameters, values);
+    let witnesses = Witness::create_all(&context.parameters, values, Witness::new);
     prove_altered(&context, 0, &witnesses, create_stream_key(0), alter)
 }
 

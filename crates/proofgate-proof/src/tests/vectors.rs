@@ -10,6 +10,31 @@ fn hash_prefix(bytes: &[u8]) -> String {
 }
 
 #[test]
+fn storing_equal_rows_once_gives_the_same_submission() {
+    // One and two digits, tables and buckets, outliers, and rows of several subtrees.
+    for (dimension, bound) in [
+        (4_000, 32_767),
+        (30_000, 100),
+        (70_000, 1_000),
+        (1 << 21, 699),
+    ] {
+        let parameters = Parameters::new(dimension, bound, 1 << 22, 3000, 3).unwrap();
+        let (round, period) = (Round::new(parameters), 3 * parameters.column_count);
+        let mut values = Vec::from_iter((0..dimension).map(|index| {
+            (blake3::hash(&(index % period).to_le_bytes()).as_bytes()[0] % 3) as i16 - 1
+        }));
+        values[0] = -100;
+        let [full, distinct] = [Witness::new, dishonest::store_distinct_rows]
+            .map(|create| create(&parameters, &values));
+        assert!(distinct.rows.update_rows.len() <= 5 && full.rows.update_rows.len() > 10);
+        let [expected, actual] = [full, distinct]
+            .map(|it| prove_single(&round.context, 0, &it, create_stream_key(6), |_, _| {}));
+        assert!(actual == expected, "dimension {dimension}");
+        assert_eq!(round.check(0, &actual), Outcome::Accepted);
+    }
+}
+
+#[test]
 fn submissions_and_sums_match_their_frozen_hashes() {
     let mut hashes = Vec::new();
     for (dimension, bound) in [

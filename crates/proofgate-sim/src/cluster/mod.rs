@@ -45,7 +45,7 @@ pub use self::{
     layout::{ClusterDirectory, NodeDirectory},
     ports::PortReservation,
     specification::ClusterSpecification,
-    usage::Usage,
+    usage::{Usage, UsageMeter},
 };
 use crate::{network::ServiceNetwork, workload::Topology};
 

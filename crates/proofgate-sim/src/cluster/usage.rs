@@ -1,6 +1,6 @@
 //! The CPU time, memory and disk writes of a node and its children, from `/proc`.
 
-use std::{collections::BTreeMap, fs};
+use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use serde::Serialize;
 
@@ -9,6 +9,10 @@ use serde::Serialize;
 pub struct Usage {
     /// User and system time.
     pub cpu_s: f64,
+    /// The time for which its threads were ready, but had no core. Threads that have ended are missing.
+    pub cpu_wait_s: f64,
+    /// How often those threads were put on a core.
+    pub context_switch_count: u64,
     /// The peak resident memory of its largest process.
     pub peak_rss_bytes: u64,
     /// The bytes that it sent to the storage layer.
@@ -19,9 +23,11 @@ pub struct Usage {
 
 /// Accumulates usage over the successive processes of one node.
 #[derive(Debug, Default)]
-pub(super) struct UsageMeter {
+pub struct UsageMeter {
     /// The latest CPU ticks and written bytes of each process.
     counters: BTreeMap<u32, (u64, u64)>,
+    /// The latest waiting time and context switches of each thread.
+    thread_counters: BTreeMap<PathBuf, (u64, u64)>,
     usage: Usage,
 }
 
@@ -46,8 +52,19 @@ impl UsageMeter {
 
     /// Returns the usage since the previous call, and resets the kernel's memory peaks.
     pub fn take_usage(&mut self) -> Usage {
-        for pid in self.counters.keys() {
+        let previous = std::mem::take(&mut self.thread_counters);
+        for &pid in self.counters.keys() {
             _ = fs::write(format!("/proc/{pid}/clear_refs"), "5");
+            for thread in list_threads(pid) {
+                let text = fs::read_to_string(thread.join("schedstat")).unwrap_or_default();
+                let fields = Vec::from_iter(text.split_whitespace().flat_map(str::parse::<u64>));
+                if let [_, wait_ns, switch_count] = fields[..] {
+                    let (old_ns, old_count) = previous.get(&thread).copied().unwrap_or_default();
+                    self.usage.cpu_wait_s += wait_ns.saturating_sub(old_ns) as f64 / 1e9;
+                    self.usage.context_switch_count += switch_count.saturating_sub(old_count);
+                    self.thread_counters.insert(thread, (wait_ns, switch_count));
+                }
+            }
         }
         std::mem::take(&mut self.usage)
     }
@@ -58,14 +75,16 @@ impl UsageMeter {
     }
 }
 
+/// Lists the directory of each thread of `pid`.
+fn list_threads(pid: u32) -> impl Iterator<Item = PathBuf> {
+    let entries = fs::read_dir(format!("/proc/{pid}/task")).into_iter();
+    entries.flatten().flatten().map(|entry| entry.path())
+}
+
 /// Lists `root_pid` and its children.
 fn list_processes(root_pid: u32) -> Vec<u32> {
-    let threads = fs::read_dir(format!("/proc/{root_pid}/task"))
-        .into_iter()
-        .flatten()
-        .flatten();
-    let lists: Vec<_> = threads
-        .filter_map(|thread| fs::read_to_string(thread.path().join("children")).ok())
+    let lists: Vec<_> = list_threads(root_pid)
+        .filter_map(|thread| fs::read_to_string(thread.join("children")).ok())
         .collect();
     lists
         .iter()
@@ -76,12 +95,8 @@ fn list_processes(root_pid: u32) -> Vec<u32> {
 
 /// Returns whether every thread of `pid` is stopped or has ended.
 pub(super) fn is_stopped(pid: u32) -> bool {
-    let mut threads = fs::read_dir(format!("/proc/{pid}/task"))
-        .into_iter()
-        .flatten()
-        .flatten();
-    threads.all(|thread| {
-        let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+    list_threads(pid).all(|thread| {
+        let stat = fs::read_to_string(thread.join("stat")).unwrap_or_default();
         stat.rsplit_once(") ")
             .is_none_or(|(_, fields)| fields.starts_with(['T', 'Z']))
     })

@@ -3,9 +3,10 @@
 use std::{num::NonZeroUsize, path::Path, time::Duration};
 
 use parking_lot::Mutex;
+use proofgate_checker::UpdateKind;
 use proofgate_client::{Bank, ClientConfig, ModelDelivery};
 use proofgate_core::{BankId, Body};
-use proofgate_proof::Parameters;
+use proofgate_proof::{Parameters, dishonest};
 use tokio::sync::Semaphore;
 
 use super::{
@@ -49,7 +50,7 @@ impl ShardState {
     pub(super) fn open_bank(&self, bank: BankId) -> anyhow::Result<Bank> {
         let config = load_config(&self.directory.get_bank_config_path(bank))?;
         let local_address = self.options.selection.get_local_address(bank);
-        Ok(Bank::open(&ClientConfig {
+        let bank = Bank::open(&ClientConfig {
             model_delivery: self.options.model_delivery,
             source_address: local_address.map(Into::into).or(config.source_address),
             proxy: self
@@ -58,7 +59,11 @@ impl ShardState {
                 .map(Into::into)
                 .or(config.proxy),
             ..config
-        })?)
+        })?;
+        if self.workload.banks.update == UpdateKind::Repeating {
+            bank.replace_prover(dishonest::prove_distinct_rows);
+        }
+        Ok(bank)
     }
 
     pub(super) fn get_body_length(&self) -> usize {

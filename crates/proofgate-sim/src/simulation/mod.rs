@@ -24,7 +24,7 @@ pub use self::{disk_scan::build_scanner, report::SimulationReport};
 use crate::{
     ClusterSpecification, LocalCluster,
     bank_process::{self, BankProcess},
-    cluster::Usage,
+    cluster::{Usage, UsageMeter},
     load::{Recorder, RoundDriver, describe_run},
     workload::Workload,
 };
@@ -87,6 +87,7 @@ pub async fn simulate(
         recorder: &recorder,
         run_directory,
         usage: Mutex::default(),
+        bank_meters: Mutex::default(),
     };
     let mut banks = simulation.start_banks(options, &mut history_paths).await?;
 
@@ -125,7 +126,9 @@ pub async fn simulate(
         .map(|exit| format!("{}: {}", exit.node, exit.status))
         .collect();
     report.is_rechecked = Some(is_rechecked);
-    report.node_usage = simulation.usage.into_inner();
+    for (round, (node_usage, bank_cpu_s)) in simulation.usage.into_inner() {
+        report.add_usage(round, node_usage, bank_cpu_s);
+    }
     Ok(report)
 }
 
@@ -136,6 +139,8 @@ fn concatenate_files(sources: &[PathBuf], destination: &Path) -> std::io::Result
         .try_for_each(|source| std::io::copy(&mut File::open(source)?, &mut output).map(drop))
 }
 
+type NodeUsage = BTreeMap<Principal, Usage>;
+
 struct Simulation<'a> {
     workload: &'a Workload,
     cluster: &'a LocalCluster,
@@ -143,7 +148,9 @@ struct Simulation<'a> {
     injector: FaultInjector<'a>,
     recorder: &'a Recorder,
     run_directory: PathBuf,
-    usage: Mutex<BTreeMap<u64, BTreeMap<Principal, Usage>>>,
+    /// By round, what each node used, and the CPU time of the banks.
+    usage: Mutex<BTreeMap<u64, (NodeUsage, f64)>>,
+    bank_meters: Mutex<BTreeMap<u32, UsageMeter>>,
 }
 
 impl Simulation<'_> {
@@ -203,6 +210,9 @@ impl Simulation<'_> {
 
     /// Returns once the rounds and the faults are over, or the cluster has stalled.
     async fn run_rounds(&self, banks: &mut [BankProcess]) -> anyhow::Result<()> {
+        let meters = banks.iter().map(|it| (it.get_pid(), UsageMeter::default()));
+        self.bank_meters.lock().extend(meters);
+        self.take_bank_cpu_s();
         self.cluster.take_usage();
         tracing::info!(
             round_count = self.workload.rounds,
@@ -293,7 +303,16 @@ impl Simulation<'_> {
             service_cpu_s,
             service_peak_rss_bytes,
         }));
-        self.usage.lock().insert(round, usage);
+        (self.usage.lock()).insert(round, (usage, self.take_bank_cpu_s()));
+    }
+
+    /// Returns the CPU time of the banks and their links since the previous call.
+    fn take_bank_cpu_s(&self) -> f64 {
+        let take_cpu_s = |(&pid, meter): (&u32, &mut UsageMeter)| {
+            meter.sample_processes(pid);
+            meter.take_usage().cpu_s
+        };
+        self.bank_meters.lock().iter_mut().map(take_cpu_s).sum()
     }
 
     /// Waits until every coordinator that no fault disables is ready, and returns whether they are.

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Context;
 use proofgate_checker::{Event, EventKind, Report, RoundOutcome, read_history};
-use proofgate_core::Principal;
+use proofgate_core::{Principal, Role};
 use serde::Serialize;
 
 use crate::cluster::Usage;
@@ -29,9 +29,63 @@ pub struct SimulationReport {
     pub node_exits: Vec<String>,
     /// By round, what each node used.
     pub node_usage: BTreeMap<u64, BTreeMap<Principal, Usage>>,
+    /// By round, the CPU time per update.
+    pub cpu_per_update: BTreeMap<u64, CpuPerUpdate>,
+}
+
+/// The CPU time of a round, divided by the number of its submissions.
+#[derive(Clone, Debug, Serialize)]
+pub struct CpuPerUpdate {
+    /// All nodes.
+    pub service_ms: f64,
+    /// The coordinators, with their fallback verifiers.
+    pub coordinator_ms: f64,
+    /// The ingest nodes.
+    pub ingest_ms: f64,
+    /// The verifiers.
+    pub verifier_ms: f64,
+    /// The simulated banks and their links.
+    pub bank_ms: f64,
+    /// The time for which the nodes waited for a core.
+    pub service_wait_ms: f64,
+    /// The context switches of the nodes.
+    pub service_switch_count: f64,
+    /// Whether the nodes waited longer than they ran. The round's latencies then measure the machine.
+    pub is_saturated: bool,
 }
 
 impl SimulationReport {
+    pub(super) fn add_usage(
+        &mut self,
+        round: u64,
+        node_usage: BTreeMap<Principal, Usage>,
+        bank_cpu_s: f64,
+    ) {
+        let figures = self.checks.rounds.iter().find(|it| it.round == round);
+        let update_count = figures.map_or(0, |it| {
+            it.honest_in_aggregate + it.unanswered + it.refusals.values().sum::<usize>()
+        }) as f64;
+        let divide_total = |get_value: &dyn Fn(Role, &Usage) -> f64| {
+            let values = node_usage.iter().map(|(node, it)| get_value(node.role, it));
+            values.sum::<f64>() / update_count
+        };
+        let get_role_ms = |role| divide_total(&|own, it| f64::from(own == role) * it.cpu_s * 1e3);
+        let service_ms = divide_total(&|_, usage| usage.cpu_s * 1e3);
+        let service_wait_ms = divide_total(&|_, usage| usage.cpu_wait_s * 1e3);
+        let cpu = CpuPerUpdate {
+            service_ms,
+            coordinator_ms: get_role_ms(Role::Coordinator),
+            ingest_ms: get_role_ms(Role::Ingest),
+            verifier_ms: get_role_ms(Role::Verifier),
+            bank_ms: bank_cpu_s * 1e3 / update_count,
+            service_wait_ms,
+            service_switch_count: divide_total(&|_, usage| usage.context_switch_count as f64),
+            is_saturated: service_wait_ms > service_ms,
+        };
+        (self.cpu_per_update).extend((update_count > 0.0).then_some((round, cpu)));
+        self.node_usage.insert(round, node_usage);
+    }
+
     /// Checks the history that consists of the files at `paths`. It is invalid if it lacks some of the banks.
     pub fn check_histories(paths: &[PathBuf]) -> anyhow::Result<Self> {
         let events = read_histories(paths)?;
@@ -92,7 +146,30 @@ pub(super) fn read_histories(paths: &[PathBuf]) -> anyhow::Result<Vec<Event>> {
     Ok(events)
 }
 
-/// A summary, with one line per round and per problem.
+impl fmt::Display for CpuPerUpdate {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "CPU per update {:.1} ms (coordinators {:.1}, ingest {:.1}, verifiers {:.1}) in {:.0} context switches; banks {:.1} ms",
+            self.service_ms,
+            self.coordinator_ms,
+            self.ingest_ms,
+            self.verifier_ms,
+            self.service_switch_count,
+            self.bank_ms
+        )?;
+        if self.is_saturated {
+            write!(
+                formatter,
+                "; too few cores for valid latencies: the nodes waited {:.1} ms per update for one",
+                self.service_wait_ms
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// A summary, with two lines per round and one per problem.
 impl fmt::Display for SimulationReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let format_time =
@@ -114,6 +191,9 @@ impl fmt::Display for SimulationReport {
                 format_time(round.turnaround_s),
                 format_time(round.close_to_model_s),
             )?;
+            if let Some(cpu) = self.cpu_per_update.get(&round.round) {
+                writeln!(formatter, "round {}: {cpu}", round.round)?;
+            }
         }
         self.checks
             .invalid_reasons

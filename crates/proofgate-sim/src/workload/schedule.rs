@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use proofgate_checker::{Behavior, Bounds, Cheat, UpdateDescriptor, derive_seed};
+use proofgate_checker::{Behavior, Bounds, Cheat, UpdateDescriptor, UpdateKind, derive_seed};
 use proofgate_core::BankId;
 use rand::{
     RngExt, SeedableRng, distr::weighted::WeightedIndex, rngs::ChaCha8Rng, seq::SliceRandom,
@@ -20,6 +20,7 @@ const MAX_PROVING_SHARE: f64 = 0.8;
 /// Twice the CPU time in which a bank reads a round and proves, which leaves half of the cores to the service.
 const PROVING_BUDGET_S: f64 = 0.02;
 const PROVING_BUDGET_PER_COORDINATE_S: f64 = 1e-6;
+const REPEATING_BUDGET_PER_COORDINATE_S: f64 = 1e-7;
 
 /// What one bank does in every round.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -192,8 +193,12 @@ impl Workload {
     /// little, so that its work does not count in the turnaround of the previous round.
     fn compute_proving_start(&self, quantile: f64) -> f64 {
         let (first_send_s, last_send_s) = self.get_send_window();
+        let coordinate_budget_s = match self.banks.update {
+            UpdateKind::Repeating => REPEATING_BUDGET_PER_COORDINATE_S,
+            _ => PROVING_BUDGET_PER_COORDINATE_S,
+        };
         let budget_s = f64::from(self.banks.count)
-            * (PROVING_BUDGET_S + PROVING_BUDGET_PER_COORDINATE_S * self.round.dimension as f64)
+            * (PROVING_BUDGET_S + coordinate_budget_s * self.round.dimension as f64)
             / *CORE_COUNT as f64;
         let window_s = last_send_s - first_send_s;
         MIN_PROVING_SHARE * first_send_s
