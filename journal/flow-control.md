@@ -15,7 +15,7 @@ A round of 480 banks takes about a second.
 
 | Real code | Simulated | Left out |
 |---|---|---|
-| `UploadTargets`, `CopyCalls`, `Partners` (moved to `proofgate_core::flow` for this), `Placement`, `CoordinatorDelays`, `Handover`, `RoundDriver`, `FoldScheduler`, `AcceptanceQueue`, and `ClusterState` with signed evidence | Bytes, statuses, heartbeats and polls; the flags of a heartbeat; the transfers and timeouts of a fold; Raft as the timing of a commit and of an election; a verifier as a queue | The memory budget, test transfers, a bank's reconnections and its rate samples, the commit of a header, the second verification path, small bodies, and all that follows the seal |
+| `ResumableUpload`, `CopyCalls`, `Partners` (moved to `proofgate_core::flow` for this), `Placement`, `CoordinatorDelays`, `Handover`, `RoundDriver`, `FoldScheduler`, `AcceptanceQueue`, and `ClusterState` with signed evidence | Bytes, statuses, heartbeats and polls; the flags of a heartbeat; the transfers and timeouts of a fold; Raft as the timing of a commit and of an election; a verifier as a queue | The memory budget, test transfers, a bank's reconnections, the commit of a header, the second verification path, small bodies, and all that follows the seal |
 
 Its results for the mechanisms of 0.4. *Efficiency* is the time that the scarcest resource needs, divided by the time from the start of the burst to the seal.
 

@@ -21,7 +21,7 @@ A sample of the rate lasts for a tenth of the remaining time: two of 1.5 s hold 
 
 **Wrong guess.** The node's `BLOCK_TIMEOUT`. Banks of 0.3 passed against the same nodes.
 
-**Test.** `bank_congestion`, `upload_flow::tests`. A fault test that required the body to reach only one node was dropped: on a busy machine,
+**Test.** `bank_congestion`. A fault test that required the body to reach only one node was dropped: on a busy machine,
 one late status rightly moves the upload.
 
 **Cost.** After several pauses in one upload, a connection that has lost only its upstream is replaced later.

@@ -20,6 +20,6 @@ Only the first call of an upload can be too slow, and only if twice its rate wou
 
 With the fix, 30 banks on 5 Mbit/s all had receipts after 62 s, in both runs.
 
-**Test.** None reproduces it: it needs TCP connections that compete on a shaped link, and even there half of the runs passed. `upload_flow::tests` pins the factor of 2.
+**Test.** None reproduces it: it needs TCP connections that compete on a shaped link, and even there half of the runs passed. `resumable_upload::tests` bound the repeated bytes.
 
 **Cost.** An upload stays on a slow path that has over half the needed rate, as in 0.3. The restriction to the first call was [lifted later](restarted-node-discards-uploads.md#a-slow-path-to-the-partner).

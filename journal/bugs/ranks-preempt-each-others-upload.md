@@ -6,18 +6,13 @@
 
 **Cause:** Every process uploaded the one saved submission, and a node ends an upload when another call for the same body arrives.
 
-**Fix:** A process that uploads a body of over 256 KiB holds `upload.lock`. The others send the header, poll for the outcome, and resume the upload if it is still needed once the lock is free. A process that has not uploaded records no timings. The eight processes now send 5.3 MB, and get the receipt after 13 s.
+**First fix:** A process that uploaded a body of over 256 KiB held `upload.lock`, and wrote a heartbeat while its rate would complete the upload in time. The others stopped waiting after 2 s without one. The eight processes then sent 5.3 MB.
+Model testers found three faults in it. The processes that stopped waiting selected no successor, and ended each other's uploads again. With `silence_timeout = "1s"`, a holder at 0.5 Mbit/s, and a rank at 20 that submitted 0.6 s before the deadline,
+the bank got `body_missing` in 3 of 3 runs, since the 2 s counted from the waiter's arrival. And a holder at 1.2 Mbit/s kept the upload, so the receipt took 15 to 17 s instead of 1 to 3.
 
-**Rejected:** a plain lock, with which one suspended process would block all. The holder writes a heartbeat, and the others stop waiting after 2 s without one.
+**Fix:** The node queues the calls of one body, and the waiting ones get statuses. The sender gives way after 1 s below 2 Mbit/s, counted from before the waiter's arrival. That time doubles with each change, since the ranks may share one slow link.
+`upload.lock` is deleted.
 
-**Regressions,** found by another model tester: a holder behind a dead or slow link kept its heartbeat, and blocked the connected ranks. A heartbeat now needs a rate that completes the upload within the body window. And a process that had once waited recorded no timings, even after its own upload.
+**Cost:** Each rank holds one call open, and asks its other nodes for their offsets once. Behind `n` slow ranks, a fast one waits for `2^n - 1` seconds.
 
-**Cost:** One file lock per upload, and a write of 8 bytes every 200 ms. After 2 s without enough progress, as in an outage or in the queue of a node, or on a file system that does not share locks and writes promptly, all other processes upload at once, as before.
-
-**Tests:** `a_process_uploads_only_after_the_upload_of_another_has_ended`, `an_upload_without_progress_does_not_block_that_of_another_process` and `a_suspended_process_does_not_block_the_upload_of_another` in the client's `bank.rs`.
-
-## Open
-
-The processes that stop waiting select no successor, so they can end each other's uploads again. `known_issue_one_process_succeeds_a_stalled_holder` shows it.
-
-A third model tester found two costs with ranks on unequal links, which have no test. With `silence_timeout = "1s"`, a holder at 0.5 Mbit/s, and a rank at 20 that submits 0.6 s before the deadline, the bank got `body_missing` in 3 of 3 runs, and a receipt without the lock: the 2 s count from the waiter's arrival. And a holder at 1.2 Mbit/s can keep the upload, so the receipt takes 15 to 17 s instead of 1 to 3. The lock stays, since the old bug needed neither unequal links nor a setting.
+**Tests:** `bank_ranks` and `flow::upload_turns`.

@@ -10,7 +10,7 @@
 
 **Cost:** one more call, if the partner has lost the bytes too.
 
-**Test:** `upload_targets::tests::node_that_has_lost_its_bytes_is_left_if_the_partner_has_them`.
+**Test:** `resumable_upload::tests::upload_resumes_at_the_partner_of_a_silent_or_restarted_node`.
 
 ## A slow path to the partner
 

@@ -12,7 +12,7 @@ Banks at 1.1 Mbit/s had sent 80 to 95% of 3.3 MB when two of four sites were cut
 gains nothing. A node that reported a mismatch or a denial is not called again, since it would confirm its own error. The rule replaces the special case for [a restarted node](restarted-node-discards-uploads.md).
 In four runs of the tester's script, every bank got a receipt.
 
-**Test.** `upload_targets::tests::holder_that_failed_during_an_outage_wins_with_its_first_credit` and `failed_holder_is_called_again_while_it_has_a_lead`.
+**Test.** `resumable_upload::tests::upload_returns_to_the_holders_after_their_errors`.
 
 ## Repeated outages of a shared link
 

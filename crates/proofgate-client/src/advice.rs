@@ -40,7 +40,8 @@ impl Session {
 
     /// Saves, in the background, what the preparation and the uploads of `prepared` have measured.
     pub(crate) fn record_timing(&self, prepared: &PreparedSubmission) {
-        if prepared.outgoing.record.lock().is_shared {
+        // The process that has uploaded records its own times, which this one must not overwrite.
+        if prepared.is_resumed && !prepared.outgoing.record.lock().has_sent {
             return;
         }
         let body_length = prepared.body_length;

@@ -16,10 +16,7 @@ use proofgate_core::{
 };
 use proofgate_model::Model;
 use proofgate_proof::{ProveError, ProvenUpdate, RoundContext, prepare_prover, prove};
-use proofgate_proto::{
-    bank::{CurrentRound, RoundInfo},
-    upload::EAGER_BYTES,
-};
+use proofgate_proto::bank::{CurrentRound, RoundInfo};
 
 use crate::{
     Accepted, BankConfig, CertifiedRound, EndedRound, Error, ModelDelivery, PreparedSubmission,
@@ -31,7 +28,6 @@ use crate::{
     storage::{SavedSubmission, Store},
     submission::{BodySource, Outgoing},
     timing::measure_running_time,
-    upload_record::UploadRecord,
 };
 
 /// A larger body stays on disk until a node asks for it.
@@ -448,14 +444,7 @@ impl Bank {
         let mut outgoing = Outgoing::from(&saved.submission);
         outgoing.sign_after_rotation(self.0.session.get_identity());
         let body_length = saved.submission.body.len();
-        if body_length > EAGER_BYTES {
-            let submission = outgoing.header.statement.compute_digest();
-            let mut record = UploadRecord::new(&self.0.store.directory, submission);
-            if is_resumed {
-                record.load_holders();
-            }
-            outgoing.record = Arc::new(record.into());
-        }
+        outgoing.record.lock().is_resumed = is_resumed;
         if body_length > MAX_RESIDENT_BODY_BYTES {
             outgoing.body = BodySource::File(
                 self.0

@@ -6,7 +6,11 @@
 
 use std::{iter, time::Duration};
 
-use proofgate_core::timeouts::{STALL_TIMEOUT, compute_broadcast_lead_time};
+use proofgate_core::{
+    flow::UploadTerms,
+    timeouts::{STALL_TIMEOUT, compute_broadcast_lead_time},
+};
+use proofgate_proto::bank::CurrentRound;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::{
@@ -26,7 +30,7 @@ const PING_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_TRUSTED_SILENCE: Duration = Duration::from_millis(200);
 
 impl Session {
-    pub(crate) fn record_deadline(&self, round: u64, time: Instant, min_upload_rate: u32) {
+    pub(crate) fn record_deadline(&self, round: u64, time: Instant, current: &CurrentRound) {
         let is_header_logged =
             (self.0.deadline.lock()).is_some_and(|it| it.round == round && it.is_header_logged);
         let lead_time = compute_broadcast_lead_time(self.find_round_trip().unwrap_or_default());
@@ -35,8 +39,17 @@ impl Session {
             time,
             lead_time,
             is_header_logged,
-            min_upload_rate,
+            upload_terms: UploadTerms {
+                deadline: time.into(),
+                min_upload_rate: current.min_upload_rate,
+                upload_limit: Duration::from_millis(current.upload_limit_ms.min(u32::MAX.into())),
+            },
         });
+    }
+
+    pub(crate) fn find_upload_terms(&self, round: u64) -> Option<UploadTerms> {
+        let deadline = self.0.deadline.lock().filter(|it| it.round == round);
+        deadline.map(|it| it.upload_terms)
     }
 
     pub(crate) fn record_logged_header(&self, round: u64) {

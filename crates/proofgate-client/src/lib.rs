@@ -50,8 +50,6 @@ mod subscription;
 mod timing;
 mod update;
 mod upload;
-mod upload_flow;
-mod upload_lock;
 mod upload_record;
 
 pub use accepted::Accepted;

@@ -122,7 +122,7 @@ impl Session {
             let remaining_ms =
                 (current.remaining_ms).min(announcement.duration_ms.saturating_mul(2));
             let deadline = answered_at + Duration::from_millis(remaining_ms);
-            self.record_deadline(announcement.round, deadline.into(), current.min_upload_rate);
+            self.record_deadline(announcement.round, deadline.into(), current);
             // Saving the chain has taken some of it.
             current.remaining_ms =
                 remaining_ms.saturating_sub(answered_at.elapsed().as_millis() as u64);

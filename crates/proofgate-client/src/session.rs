@@ -10,7 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use proofgate_core::{CommitteeChain, Consortium, CoordinatorId, Role};
+use proofgate_core::{CommitteeChain, Consortium, CoordinatorId, Role, flow::UploadTerms};
 use proofgate_proto::{FileError, get_endpoint, load_consortium};
 use proofgate_transport::{Client, Endpoint, Identity, Status};
 
@@ -309,6 +309,5 @@ pub(crate) struct Deadline {
     /// It is fixed with `time`, since no round trip is known while the connections are being renewed.
     pub(crate) lead_time: Duration,
     pub(crate) is_header_logged: bool,
-    /// The round's setting of that name, which determines the body window.
-    pub(crate) min_upload_rate: u32,
+    pub(crate) upload_terms: UploadTerms,
 }

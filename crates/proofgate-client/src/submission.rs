@@ -7,8 +7,7 @@ use futures::{FutureExt, future::OptionFuture};
 use parking_lot::Mutex;
 use proofgate_core::{
     BankId, BankSigned, Commitment, CoordinatorId, Digest, Header, Outcome, Role, Statement,
-    Submission,
-    timeouts::{STALL_TIMEOUT, compute_window_at_rate},
+    Submission, timeouts::STALL_TIMEOUT,
 };
 use proofgate_proto::{
     bank::{Commit, GetOutcomes, Progress, Submit},
@@ -23,7 +22,6 @@ use crate::{
     failover::{SHORT_POLL, Schedule, compute_backoff},
     run_blocking, storage,
     upload::UploadHistory,
-    upload_lock::UploadLock,
     upload_record::UploadRecord,
 };
 
@@ -83,7 +81,7 @@ impl Outgoing {
     /// Returns once no status of an upload has arrived for [`STALL_TIMEOUT`], counting from `start` at the earliest.
     async fn wait_for_stall(&self, start: Instant) {
         let get_stall_time =
-            || start.max(self.record.lock().get_update_time().unwrap_or(start)) + STALL_TIMEOUT;
+            || start.max(self.record.lock().updated_at.unwrap_or(start)) + STALL_TIMEOUT;
         while Instant::now() < get_stall_time() {
             sleep_until(get_stall_time()).await;
         }
@@ -262,10 +260,8 @@ impl Session {
         };
         let get_callee = |first| self.list_coordinators(first)[0].0;
         let mut followed = follows_calls(&targets).then(|| get_callee(options.first_coordinator));
-        // A restarted process knows only the saved holders.
-        let knows_node = !targets.is_empty() || !outgoing.record.lock().get_holders().is_empty();
-        let mut upload =
-            (idle_history.take_if(|_| knows_node)).map(|history| start_upload(targets, history));
+        let mut upload = (idle_history.take_if(|_| !targets.is_empty()))
+            .map(|history| start_upload(targets, history));
         let mut call = self.log_header(outgoing, upload.is_some(), options).boxed();
         let (mut is_header_logged, mut log_index, mut pending_count) = (false, 0, 0);
         let mut body_request_count = 0;
@@ -301,7 +297,7 @@ impl Session {
                             pending_count += 1;
                             let digest = outgoing.header.statement.compute_digest();
                             self.record_cause(format!("submission {digest} awaits a decision"));
-                            let updated_at = outgoing.record.lock().get_update_time();
+                            let updated_at = outgoing.record.lock().updated_at;
                             let is_silent = updated_at.is_none_or(|it| it.elapsed() > 2 * STATUS_INTERVAL);
                             if upload.is_some() && is_silent && followed.is_some_and(|it| it != get_callee(None)) {
                                 let history = UploadHistory::from_sender(poll_sender.clone());
@@ -362,10 +358,6 @@ impl Session {
             tokio::time::sleep(compute_backoff(failure_count)).await;
         }
         history.attempt_count += 1;
-        let Some(lock) = Box::pin(self.acquire_upload_lock(outgoing, history)).await else {
-            return Ok(false);
-        };
-        outgoing.record.lock().is_shared = false;
         let body = match outgoing.body.clone().load_bytes().await {
             // No node may have asked for the first upload, and the file of an ended round is removed.
             Err(_) if history.attempt_count == 1 => return Ok(false),
@@ -374,17 +366,6 @@ impl Session {
         let coordinators = self.list_coordinators(None).into_iter();
         let fallbacks: Vec<_> = coordinators.map(|(_, endpoint)| endpoint).collect();
         let nodes = (targets, &fallbacks[..]);
-        let body_length = body.len();
-        let get_remainder = || {
-            let offset = outgoing.record.lock().get_furthest_offset();
-            let deadline =
-                (*self.0.deadline.lock()).filter(|it| it.round == outgoing.header.statement.round);
-            let remaining_time = deadline.map_or(Duration::MAX, |it| {
-                let window = compute_window_at_rate(it.min_upload_rate, body_length);
-                (it.time + window).saturating_duration_since(Instant::now())
-            });
-            ((body_length as u64).saturating_sub(offset), remaining_time)
-        };
         let upload = self.continue_upload(
             (&outgoing.header, &outgoing.record),
             body,
@@ -392,12 +373,7 @@ impl Session {
             duration,
             history.may_poll.clone(),
         );
-        let result = tokio::select! {
-            biased;
-            result = Box::pin(upload) => result,
-            never = lock.write_heartbeats(get_remainder) => match never {},
-        };
-        let status = match result {
+        let status = match Box::pin(upload).await {
             Ok(log_index) => {
                 history.log_index = log_index;
                 return Ok(true);
@@ -410,28 +386,6 @@ impl Session {
         }
         self.record_cause(format!("the upload failed: {}", status.message()));
         Ok(false)
-    }
-
-    /// Returns `None` after it has waited for the upload of another process, which may have stored the body.
-    async fn acquire_upload_lock(
-        &self,
-        outgoing: &Outgoing,
-        history: &UploadHistory,
-    ) -> Option<UploadLock> {
-        if matches!(outgoing.body, BodySource::Memory(_)) || outgoing.record.lock().is_lock_stale {
-            return Some(UploadLock::default());
-        }
-        if let Ok(lock) = UploadLock::try_acquire(self.get_directory()).await {
-            return Some(lock);
-        }
-        outgoing.record.lock().is_shared = true;
-        history.may_poll.send_replace(true);
-        self.record_cause("another process of this bank is uploading the body".into());
-        let is_released = UploadLock::wait_for_release(self.get_directory()).await;
-        let mut record = outgoing.record.lock();
-        record.is_lock_stale = !is_released;
-        record.load_holders();
-        (!is_released).then(UploadLock::default)
     }
 
     async fn log_header(

@@ -1,38 +1,29 @@
-//! Uploads a body: the calls that [`UploadTargets`] asks for, and the recovery of their connections.
+//! Uploads a body: the call and the queries that [`ResumableUpload`] asks for, and the recovery of their connections.
 
-use std::{
-    collections::{HashMap, HashSet},
-    convert::Infallible,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, future::select_all, stream};
 use parking_lot::Mutex;
 use proofgate_core::{
     BankSigned, CoordinatorId, Header, Principal, Role,
-    flow::{HeldBytes, NextStep, UploadTargets},
-    timeouts::{DIAL_INTERVAL, compute_window_at_rate},
+    flow::{HeldBytes, MIN_SAVED_BYTES, ResumableUpload, UploadFailure, UploadStep},
+    timeouts::{BASE_BODY_WINDOW, Backoff, STALL_TIMEOUT},
 };
 use proofgate_dataplane::body::{BLOCK_BYTES, BodyReader, call_upload};
-use proofgate_proto::upload::{EAGER_BYTES, Upload, UploadStatus};
+use proofgate_proto::upload::{Credit, EAGER_BYTES, Upload, UploadStatus};
 use proofgate_transport::{Code, ConnectionHandle, Endpoint, Status, is_connection_failure};
 use tokio::{
     sync::{Notify, watch},
     time::{Instant, sleep, sleep_until, timeout},
 };
 
-use crate::{
-    Session,
-    failover::compute_backoff,
-    upload_flow::{BodyWindow, CallProgress, RateSampler, compute_idle_timeout},
-    upload_record::UploadRecord,
-};
+use crate::{Session, failover::compute_backoff, upload_record::UploadRecord};
 
 const MIN_PACED_CHUNK_COUNT: usize = 20;
-/// One node may lie, so an error that every honest node would return ends the upload only from a second one.
-const CONFIRMING_NODE_COUNT: u32 = 2;
+/// A proxy still sends the buffer of a tunnel that the bank has closed, beside the resumed upload. So it gets at most this many
+/// unconfirmed bytes, or those of half the time that the body window allows for a resumption.
+const MIN_PROXY_WINDOW_BYTES: u64 = 6 * BLOCK_BYTES as u64;
 
 /// The uploads of one submission.
 #[derive(Default)]
@@ -57,47 +48,31 @@ impl UploadHistory {
 /// One upload of a bank.
 struct BankUpload<'a> {
     session: &'a Session,
-    header: &'a Arc<BankSigned<Header>>,
+    request: Upload,
     body: Bytes,
     /// The bytes become available evenly from `start` over `duration`.
     start: Instant,
     duration: Duration,
     may_poll: watch::Sender<bool>,
     record: &'a Mutex<UploadRecord>,
-    state: Mutex<UploadState>,
+    state: Mutex<ResumableUpload>,
+    /// The address of each node of `state`.
+    endpoints: Mutex<HashMap<Principal, Endpoint>>,
+    /// The number of connections that were replaced although statuses arrived on them.
+    blocked_connection_count: Mutex<u32>,
     /// Wakes the loop that starts and stops calls.
     changed: Notify,
 }
 
-struct UploadState {
-    targets: UploadTargets,
-    /// The address of each node of `targets`.
-    endpoints: HashMap<Principal, Endpoint>,
-    mismatch_count: u32,
-    /// The nodes that have discarded their bytes after a mismatch, so that later calls to them may resume.
-    restarted_nodes: HashSet<Principal>,
-    denial_count: u32,
-    /// The latest status without a credit. The body window does not run while a node keeps the upload waiting.
-    waited_until: Instant,
-    /// The number of connections that were replaced although statuses arrived on them.
-    blocked_connection_count: u32,
-}
-
-struct CallReader<'a> {
+/// One call on one connection.
+struct Call<'a> {
     upload: &'a BankUpload<'a>,
-    progress: &'a watch::Sender<CallProgress>,
     node: Principal,
-    round_trip: Duration,
-    /// Whether the first read waits for a node that has a lead.
-    may_wait: bool,
-}
-
-/// Closes the connection of a call that ends without a result, if its send buffer would waste much of the link.
-struct CallGuard<'a> {
-    upload: &'a BankUpload<'a>,
-    progress: &'a watch::Sender<CallProgress>,
-    node: Principal,
-    connection: &'a ConnectionHandle<'a>,
+    connection: ConnectionHandle<'a>,
+    /// The credit of the latest status.
+    credit: watch::Sender<Credit>,
+    /// The end of the bytes that the call has read from the body, and when it read the first.
+    sent: Mutex<Option<(u64, Instant)>>,
     has_failed: bool,
 }
 
@@ -125,40 +100,34 @@ impl Session {
         duration: Duration,
         may_poll: watch::Sender<bool>,
     ) -> Result<u64, Status> {
-        let holders = record.lock().get_holders().to_vec();
-        let known = (holders.iter().map(|it| &it.0))
-            .chain(targets)
-            .chain(fallbacks);
+        let (holders, is_resumed) = record.lock().begin_upload();
+        let known = (targets.iter().chain(fallbacks)).chain(holders.iter().map(|it| &it.0));
         // The first address of a node wins.
         let endpoints = known.rev().map(|it| (it.principal, it.clone())).collect();
-        let targets = UploadTargets::new(
+        let state = ResumableUpload::new(
+            body.len(),
             &Vec::from_iter(holders.iter().map(|(node, bytes)| (node.principal, *bytes))),
-            &list_principals(targets),
-            &list_principals(fallbacks),
-            body.len() <= EAGER_BYTES,
+            (&list_principals(targets), &list_principals(fallbacks)),
+            is_resumed,
         );
         let upload = BankUpload {
             session: self,
-            header,
+            request: Upload {
+                sender_id: rand::random(),
+                ..Upload::new(header.clone(), body.len() as u64)
+            },
             body,
             start: Instant::now(),
             duration,
             may_poll,
             record,
-            state: Mutex::new(UploadState {
-                targets,
-                endpoints,
-                mismatch_count: 0,
-                restarted_nodes: HashSet::new(),
-                denial_count: 0,
-                waited_until: Instant::now(),
-                blocked_connection_count: 0,
-            }),
+            state: state.into(),
+            endpoints: Mutex::new(endpoints),
+            blocked_connection_count: Mutex::default(),
             changed: Notify::new(),
         };
-        record.lock().begin_upload();
         let log_index = upload.run_calls().await?;
-        record.lock().set_holders(Vec::new());
+        record.lock().holders.clear();
         Ok(log_index)
     }
 
@@ -207,260 +176,233 @@ impl Session {
 
 impl BankUpload<'_> {
     async fn run_calls(&self) -> Result<u64, Status> {
-        let (bank, mut calls) = (self.header.statement.bank.0, HashMap::new());
-        let mut last_error = Status::unavailable("no node takes the body");
+        // The call and the queries, by their node and by whether they are queries.
+        let mut calls = HashMap::new();
+        let (bank, mut last_error) = (
+            self.request.header.statement.bank.0,
+            Status::unavailable("no node takes the body"),
+        );
         loop {
             let (_, coordinator) = self.session.list_coordinators(None).swap_remove(0);
-            calls.retain(|&node, _| self.is_running(node));
-            let step = {
-                let state = &mut *self.state.lock();
-                let step = (state.targets).choose_next_step(coordinator.principal, get_time());
-                let holders = state.targets.list_holders().into_iter();
-                let holders = holders.map(|(node, bytes)| (state.endpoints[&node].clone(), bytes));
-                self.record.lock().set_holders(holders.collect());
-                step
-            };
+            let now = Instant::now().into();
+            let step = (self.state.lock()).choose_next_step(coordinator.principal, now);
+            calls.retain(|&(node, is_query), _| match is_query {
+                true => self.state.lock().is_queried(node),
+                false => self.state.lock().get_callee() == Some(node),
+            });
             let delay = match step {
-                NextStep::Call(node) => {
-                    let target = self.state.lock().endpoints[&node].clone();
-                    tracing::debug!(bank, %node, stalled_count = calls.len(), "starting an upload call");
-                    if !calls.is_empty() {
-                        self.may_poll.send_replace(true);
-                    }
-                    calls.insert(node, self.call_until_answered(target).boxed());
+                UploadStep::Call(node) | UploadStep::Query(node) => {
+                    let is_query = step == UploadStep::Query(node);
+                    tracing::debug!(bank, %node, is_query, "starting an upload call");
+                    self.may_poll.send_if_modified(|may_poll| {
+                        is_query && !std::mem::replace(may_poll, true)
+                    });
+                    let call = self.call_until_answered(node, is_query);
+                    calls.insert((node, is_query), call.map(move |it| (node, it)).boxed());
                     continue;
                 }
-                NextStep::WaitUntil(time) => time.saturating_duration_since(get_time()),
-                NextStep::WaitForStatus => Duration::MAX,
-                NextStep::Fail => return Err(last_error),
+                UploadStep::Wait(time) => time.map_or(Duration::MAX, |time| time - now),
+                UploadStep::Fail => return Err(last_error),
             };
             let (node, result) = tokio::select! {
                 biased;
-                (answer, ..) = futures::future::select_all(calls.values_mut()) => answer,
+                (answer, ..) = select_all(calls.values_mut()) => answer,
                 _ = timeout(delay, self.changed.notified()) => continue,
             };
-            let state = &mut *self.state.lock();
+            let (is_query, now) = (calls.remove(&(node, true)).is_some(), Instant::now().into());
+            calls.remove(&(node, false));
             last_error = match result {
-                Ok(log_index) => return Ok(log_index),
+                Ok(UploadStatus::Stored { log_index }) => return Ok(log_index),
+                Ok(UploadStatus::InProgress {
+                    credit: Some(credit),
+                    ..
+                }) if is_query => {
+                    (self.state.lock()).record_offset(node, credit.received_bytes, now);
+                    continue;
+                }
+                Ok(_) => Status::unavailable(format!("{node} ended the upload without a result")),
                 Err(status) => status,
             };
             tracing::debug!(bank, %node, error = last_error.message(), "an upload call failed");
-            let is_mismatch = last_error.code() == Code::InvalidArgument;
-            let is_denial = last_error.code() == Code::PermissionDenied;
-            // A node must not confirm its own error.
-            (state.targets).record_failure(node, !is_mismatch && !is_denial, get_time());
-            state.mismatch_count += u32::from(is_mismatch);
-            state.denial_count += u32::from(is_denial);
-            if last_error.code() == Code::FailedPrecondition
-                || state.mismatch_count.max(state.denial_count) >= CONFIRMING_NODE_COUNT
-            {
-                return Err(last_error);
-            }
+            let failure = match last_error.code() {
+                Code::InvalidArgument => UploadFailure::Mismatch,
+                Code::PermissionDenied => UploadFailure::Denied,
+                Code::FailedPrecondition => UploadFailure::NotNeeded,
+                _ => UploadFailure::Unavailable,
+            };
+            self.state.lock().record_failure(node, failure, now);
         }
     }
 
-    fn is_running(&self, node: Principal) -> bool {
-        self.state.lock().targets.is_running(node)
-    }
-
-    /// Calls `target` until it answers with a result or an error, on as many connections as that takes.
-    async fn call_until_answered(&self, target: Endpoint) -> (Principal, Result<u64, Status>) {
-        let (node, mut failure_count) = (target.principal, 0);
-        let mut sampler = RateSampler::default();
+    /// Calls `node` until it answers with a result or an error, on as many connections as that takes.
+    async fn call_until_answered(
+        &self,
+        node: Principal,
+        is_query: bool,
+    ) -> Result<UploadStatus, Status> {
+        let (target, mut failure_count) = (self.endpoints.lock()[&node].clone(), 0);
         loop {
-            let (started_at, progress) = (Instant::now(), watch::Sender::default());
-            let result = self.call_once(&target, &progress, &mut sampler).await;
-            let request = Upload::new(self.header.clone(), self.body.len() as u64);
-            (self.session).observe(&target, started_at.into(), &request, &result);
+            let (started_at, status_time) = (Instant::now(), self.record.lock().updated_at);
+            let result = self.call_once(&target, is_query).await;
+            if !is_query {
+                (self.session).observe(&target, started_at.into(), &self.request, &result);
+            }
+            let has_status = !is_query && self.record.lock().updated_at != status_time;
             match result {
-                Ok(UploadStatus::Stored { log_index }) => return (node, Ok(log_index)),
-                Ok(_) => {
-                    let message = format!("{target} ended the upload without a valid result");
-                    return (node, Err(Status::unavailable(message)));
+                // Another sender has taken the body over, or has left wrong bytes. This one waits for its next turn.
+                Err(status) if status.code() == Code::Aborted && has_status => {
+                    (self.state.lock()).record_status(None, &[], None, Instant::now().into());
                 }
-                Err(status) if !is_connection_failure(&status) => return (node, Err(status)),
-                Err(_) => {}
+                Err(status) if is_connection_failure(&status) => {
+                    (self.state.lock()).record_disconnection(node, Instant::now().into());
+                }
+                result => return result,
             }
-            (self.state.lock().targets).record_disconnection(node, get_time());
             self.changed.notify_one();
-            if progress.borrow().has_status {
-                failure_count = 0;
-            }
+            failure_count *= u32::from(!has_status);
             sleep(compute_backoff(failure_count)).await;
             failure_count += 1;
         }
     }
 
-    async fn call_once(
-        &self,
-        target: &Endpoint,
-        progress: &watch::Sender<CallProgress>,
-        sampler: &mut RateSampler,
-    ) -> Result<UploadStatus, Status> {
+    async fn call_once(&self, target: &Endpoint, is_query: bool) -> Result<UploadStatus, Status> {
         let (client, node) = (&self.session.0.client, target.principal);
-        let connection = client.get_connection(target).await?;
+        let mut call = Call {
+            upload: self,
+            node,
+            connection: client.get_connection(target).await?,
+            credit: watch::Sender::default(),
+            sent: Mutex::default(),
+            has_failed: false,
+        };
         let request = {
             let state = self.state.lock();
             Upload {
-                // A node confirms a mismatch only in bytes that all came from the bank.
-                is_restart: state.mismatch_count > 0 && !state.restarted_nodes.contains(&node),
-                unreachable_nodes: state.targets.list_unreachable(node, get_time()),
-                ..Upload::new(self.header.clone(), self.body.len() as u64)
+                is_query,
+                is_restart: !is_query && state.needs_restart(),
+                unreachable_nodes: state.list_unreachable(node),
+                ..self.request.clone()
             }
         };
-        let round_trip = connection.get_round_trip();
-        let reader = CallReader {
-            upload: self,
-            progress,
-            node,
-            round_trip,
-            may_wait: self.body.len() > EAGER_BYTES,
-        };
-        let (mut confirmed_offset, is_restart) = (0, request.is_restart);
-        let observe = |status: &UploadStatus| {
-            let (start_offset, end_offset) = match status {
-                UploadStatus::InProgress { credit, .. } => {
-                    credit.map_or((0, 0), |it| (it.start_offset, it.received_bytes))
-                }
-                _ => (0, self.body.len() as u64),
-            };
-            let byte_count = end_offset.saturating_sub(start_offset.max(confirmed_offset));
-            confirmed_offset = confirmed_offset.max(end_offset);
-            self.record.lock().record_status(byte_count, end_offset);
-            let UploadStatus::InProgress { credit, partners } = status else {
-                return;
-            };
-            if is_restart && credit.is_some() {
-                self.state.lock().restarted_nodes.insert(node);
+        let exchange = async {
+            if is_query {
+                return (client.upload(target, request, stream::empty(), Duration::MAX)).await;
             }
-            progress.send_modify(|progress| {
-                (progress.has_status, progress.credit) = (true, credit.unwrap_or_default());
-            });
-            let (latest, now) = (*progress.borrow(), Instant::now());
-            if credit.is_none() {
-                self.state.lock().waited_until = now;
-            }
-            let window = self.get_body_window(end_offset);
-            let (state, mut record) = (&mut *self.state.lock(), self.record.lock());
-            let targets = &mut state.targets;
-            let is_too_slow = window.is_some_and(|window| {
-                sampler.record_status(&latest, byte_count, (window, record.slow_path_count), now)
-            });
-            if is_too_slow && targets.record_slow_path(node) {
-                tracing::debug!(%node, end_offset, "the path of an upload is too slow");
-                record.slow_path_count += 1;
-            }
-            if let Some(rate) = record.get_rate() {
-                targets.set_rate(rate);
-            }
-            let held_bytes = credit.map(|it| HeldBytes {
-                received: it.received_bytes,
-                written: it.written_bytes,
-            });
-            targets.record_status(node, held_bytes, &list_principals(partners), now.into());
-            for partner in partners.iter().filter(|it| targets.contains(it.principal)) {
-                (state.endpoints.entry(partner.principal)).or_insert_with(|| partner.clone());
-            }
-            self.changed.notify_one();
-        };
-        let mut guard = CallGuard {
-            upload: self,
-            progress,
-            node,
-            connection: &connection,
-            has_failed: false,
+            call_upload(client, target, request, &call, |it| call.record_status(it)).await
         };
         let result = tokio::select! {
             biased;
-            result = call_upload(client, target, request, reader, observe) => result,
-            never = self.replace_when_stalled(node, &connection, progress.subscribe()) => match never {},
+            result = exchange => result,
+            never = call.replace_when_stalled() => match never {},
         };
-        guard.has_failed = result.is_err();
+        call.has_failed = result.is_err();
         result
     }
+}
 
-    /// Returns the window for the bytes after `offset`, if the deadline is known.
-    fn get_body_window(&self, offset: u64) -> Option<BodyWindow> {
-        let deadline = *self.session.0.deadline.lock();
-        let deadline = deadline.filter(|it| it.round == self.header.statement.round)?;
-        let window_end = deadline.time.max(self.state.lock().waited_until)
-            + compute_window_at_rate(deadline.min_upload_rate, self.body.len());
-        Some(BodyWindow {
-            remaining_time: window_end.saturating_duration_since(Instant::now()),
-            remaining_bytes: (self.body.len() as u64).saturating_sub(offset),
-            min_upload_rate: deadline.min_upload_rate,
-        })
+impl Call<'_> {
+    fn record_status(&self, status: &UploadStatus) {
+        let (upload, previous_bytes) = (self.upload, self.credit.borrow().received_bytes);
+        let UploadStatus::InProgress { credit, partners } = status else {
+            return upload.record.lock().record_receipt(upload.body.len());
+        };
+        let latest = credit.unwrap_or_default();
+        self.credit.send_replace(latest);
+        let held_bytes = credit.map(|it| HeldBytes {
+            received: it.received_bytes,
+            written: it.written_bytes,
+            is_awaiting_bank: self.has_waited(Duration::from_millis(1)),
+        });
+        let terms = (upload.session).find_upload_terms(upload.request.header.statement.round);
+        let (state, endpoints) = (&mut *upload.state.lock(), &mut *upload.endpoints.lock());
+        let now = Instant::now().into();
+        state.record_status(held_bytes, &list_principals(partners), terms, now);
+        for partner in partners.iter().filter(|it| state.contains(it.principal)) {
+            (endpoints.entry(partner.principal)).or_insert_with(|| partner.clone());
+        }
+        let record = &mut *upload.record.lock();
+        let start_offset = previous_bytes.max(latest.start_offset);
+        let byte_count = latest.received_bytes.saturating_sub(start_offset);
+        record.record_status(byte_count, latest.received_bytes);
+        let holders = state.list_holders();
+        record.holders = Vec::from_iter(holders.map(|it| (endpoints[&it.0].clone(), it.1)));
+        upload.changed.notify_one();
     }
 
-    /// Replaces `connection` once it stalls in either direction, which fails its call.
-    async fn replace_when_stalled(
-        &self,
-        node: Principal,
-        connection: &ConnectionHandle<'_>,
-        mut progress: watch::Receiver<CallProgress>,
-    ) -> Infallible {
-        let stall_timeout = self.state.lock().targets.get_stall_timeout(node);
+    fn count_unconfirmed_bytes(&self) -> u64 {
+        let sent_bytes = self.sent.lock().map_or(0, |it| it.0);
+        sent_bytes.saturating_sub(self.credit.borrow().received_bytes)
+    }
+
+    /// Returns whether the node has waited for `duration` for bytes that were sent.
+    fn has_waited(&self, duration: Duration) -> bool {
+        let idle_time = Duration::from_millis(self.credit.borrow().idle_ms.into());
+        idle_time >= duration && self.count_unconfirmed_bytes() > 0
+    }
+
+    /// Replaces the connection once it stalls in either direction, which fails the call.
+    async fn replace_when_stalled(&self) -> Infallible {
+        let (upload, connection) = (self.upload, &self.connection);
+        let mut credit = self.credit.subscribe();
+        // Congestion causes pauses of many seconds, and a new call repeats the bytes that were in flight.
+        let first_timeout = STALL_TIMEOUT + connection.get_round_trip();
+        let idle_timeouts = Backoff::new(first_timeout, 32 * first_timeout);
         if connection.may_be_dropped() {
             connection.replace_if_silent().await;
         }
         loop {
-            if timeout(stall_timeout, progress.changed()).await.is_err() {
+            let stall_timeout = (upload.state.lock()).get_stall_timeout(Instant::now().into());
+            if timeout(stall_timeout, credit.changed()).await.is_err() {
                 connection.replace_if_silent().await;
                 continue;
             }
-            let blocked_count = self.state.lock().blocked_connection_count;
-            let idle_timeout = compute_idle_timeout(connection.get_round_trip(), blocked_count);
-            let has_recovered = || !progress.borrow().has_waited(idle_timeout);
-            if connection.replace_unless(has_recovered).await {
-                self.state.lock().blocked_connection_count += 1;
+            let idle_timeout = idle_timeouts.compute_delay(*upload.blocked_connection_count.lock());
+            if (connection.replace_unless(|| !self.has_waited(idle_timeout))).await {
+                *upload.blocked_connection_count.lock() += 1;
             }
         }
     }
-}
-
-fn get_time() -> std::time::Instant {
-    Instant::now().into_std()
 }
 
 fn list_principals(endpoints: &[Endpoint]) -> Vec<Principal> {
     endpoints.iter().map(|it| it.principal).collect()
 }
 
-impl Drop for CallGuard<'_> {
+/// Cancelling a call does not free the send buffer of its socket, whose bytes would compete with the next call.
+impl Drop for Call<'_> {
     fn drop(&mut self) {
-        let (progress, targets) = (*self.progress.borrow(), &self.upload.state.lock().targets);
-        // Canceling the call frees all but the send buffer of the socket, which holds about one block.
-        let unconfirmed_bytes =
-            (progress.sent_bytes).saturating_sub(progress.credit.received_bytes);
-        if (self.has_failed || !targets.is_running(self.node))
-            && targets.is_lead(unconfirmed_bytes.min(BLOCK_BYTES as u64))
+        if self.upload.body.len() > EAGER_BYTES
+            && self.count_unconfirmed_bytes() >= MIN_SAVED_BYTES
+            && (self.has_failed || self.upload.state.lock().get_callee() != Some(self.node))
         {
             self.connection.close_connection();
         }
     }
 }
 
-impl BodyReader for CallReader<'_> {
+impl BodyReader for &Call<'_> {
     async fn read_from(&mut self, offset: usize) -> Option<Bytes> {
         let (upload, length) = (self.upload, self.upload.body.len());
-        // After an outage of the bank's own link, the node that has more answers its next dial.
-        if std::mem::take(&mut self.may_wait)
-            && upload.state.lock().targets.is_far_behind(self.node)
-        {
-            sleep(2 * (DIAL_INTERVAL + self.round_trip)).await;
-        }
         let mut end = length.min(offset + BLOCK_BYTES);
         if !upload.duration.is_zero() {
             end = end.min(offset + length.div_ceil(MIN_PACED_CHUNK_COUNT));
             sleep_until(upload.start + upload.duration.mul_f64(end as f64 / length as f64)).await;
         }
+        let started_at = self.sent.lock().map_or_else(Instant::now, |it| it.1);
+        let is_within_window = |credit: &Credit| {
+            let confirmed_bytes = credit.received_bytes.saturating_sub(credit.start_offset);
+            let share = (BASE_BODY_WINDOW / 2).div_duration_f64(started_at.elapsed());
+            let window = MIN_PROXY_WINDOW_BYTES.max((confirmed_bytes as f64 * share) as u64);
+            end as u64 <= credit.received_bytes.saturating_add(window)
+        };
+        if self.connection.is_proxied() {
+            _ = self.credit.subscribe().wait_for(is_within_window).await;
+        }
         if end == length {
             upload.may_poll.send_replace(true);
         }
-        self.progress.send_if_modified(|progress| {
-            progress.sent_bytes = end as u64;
-            false
-        });
+        *self.sent.lock() = Some((end as u64, started_at));
+        upload.record.lock().has_sent = true;
         Some(upload.body.slice(offset..end))
     }
 }

@@ -1,108 +1,35 @@
-//! What the uploads of one submission have measured, and where a restarted process resumes them.
+//! What the uploads of one submission have measured, and where the next one resumes.
 
-use std::{
-    fmt, fs,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{fmt, time::Duration};
 
-use proofgate_core::{Digest, Principal, timeouts::STALL_TIMEOUT};
+use proofgate_core::timeouts::STALL_TIMEOUT;
 use proofgate_transport::Endpoint;
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-
-const FILE_NAME: &str = "upload.json";
-const SAVE_INTERVAL: Duration = Duration::from_secs(1);
-
-/// A node, and the number of bytes of the body that it is known to have.
-pub(crate) type Holder = (Endpoint, u64);
-
-/// The file is advice, so a missing or corrupt one counts as empty.
-#[derive(Serialize, Deserialize)]
-struct SavedHolders {
-    submission: Digest,
-    holders: Vec<(Principal, String, u64)>,
-}
 
 #[derive(Debug, Default)]
 pub(crate) struct UploadRecord {
-    /// The nodes at which the next upload resumes, best first.
-    holders: Vec<Holder>,
-    /// The file of `holders` and the digest of the submission, if that outlives the process.
-    destination: Option<(PathBuf, Digest)>,
-    saved_at: Option<Instant>,
+    /// The nodes that are known to have bytes of the body, with the number of those.
+    pub holders: Vec<(Endpoint, u64)>,
+    /// Whether another process has saved the submission, and may have sent some of its body.
+    pub is_resumed: bool,
+    /// Whether this process has sent any of it.
+    pub has_sent: bool,
+    /// The time of the latest status, or else of the start of the upload.
+    pub updated_at: Option<Instant>,
     /// The bytes that nodes have confirmed, including those that were sent twice.
     confirmed_bytes: u64,
     /// The most bytes of the body that one node has had.
     furthest_offset: u64,
     /// The time that this took, without outages.
     active_time: Duration,
-    updated_at: Option<Instant>,
     longest_silence: Duration,
-    /// The number of times that an upload has called a further node because its path was too slow.
-    pub slow_path_count: u32,
-    /// Whether another process was uploading, so that this one has not measured the link.
-    pub is_shared: bool,
-    /// Whether that process has stopped its heartbeats while it had the lock.
-    pub is_lock_stale: bool,
 }
 
 impl UploadRecord {
-    /// Starts the record of the saved `submission`, whose holders are kept in `directory`.
-    pub fn new(directory: &Path, submission: Digest) -> Self {
-        Self {
-            destination: Some((directory.join(FILE_NAME), submission)),
-            ..Self::default()
-        }
-    }
-
-    /// Reads the holders that an earlier process has saved.
-    pub fn load_holders(&mut self) {
-        let saved = self.destination.as_ref().and_then(|(path, submission)| {
-            let saved: SavedHolders = serde_json::from_slice(&fs::read(path).ok()?).ok()?;
-            (saved.submission == *submission).then_some(saved.holders)
-        });
-        let to_holder = |(principal, address, bytes)| (Endpoint { principal, address }, bytes);
-        self.holders = saved.into_iter().flatten().map(to_holder).collect();
-    }
-
-    pub fn get_furthest_offset(&self) -> u64 {
-        self.furthest_offset
-    }
-
-    pub fn get_holders(&self) -> &[Holder] {
-        &self.holders
-    }
-
-    /// Replaces the holders, and saves them in the background if the first has changed or enough time has passed.
-    pub fn set_holders(&mut self, holders: Vec<Holder>) {
-        let get_first = |holders: &[Holder]| holders.first().map(|it| it.0.principal);
-        let is_due = get_first(&holders) != get_first(&self.holders)
-            || self.saved_at.is_none_or(|it| it.elapsed() >= SAVE_INTERVAL);
-        self.holders = holders;
-        let Some((path, submission)) = self.destination.clone().filter(|_| is_due) else {
-            return;
-        };
-        self.saved_at = Some(Instant::now());
-        let holders = self.holders.iter().cloned();
-        let saved = SavedHolders {
-            submission,
-            holders: holders
-                .map(|(node, bytes)| (node.principal, node.address, bytes))
-                .collect(),
-        };
-        let json = serde_json::to_vec(&saved).expect("the holders have no map");
-        tokio::task::spawn_blocking(move || fs::write(path, json));
-    }
-
-    /// Starts the clock of an upload.
-    pub fn begin_upload(&mut self) {
+    /// Starts the clock of an upload, and returns the holders, and whether there may be others.
+    pub fn begin_upload(&mut self) -> (Vec<(Endpoint, u64)>, bool) {
         self.updated_at = Some(Instant::now());
-    }
-
-    /// Returns the time of the latest status, or else of the start of the upload.
-    pub fn get_update_time(&self) -> Option<Instant> {
-        self.updated_at
+        (self.holders.clone(), self.is_resumed && !self.has_sent)
     }
 
     /// Records a status that confirms `byte_count` further bytes, which end at `end_offset`.
@@ -115,18 +42,10 @@ impl UploadRecord {
         self.confirmed_bytes = self.confirmed_bytes.saturating_add(byte_count);
     }
 
-    /// Returns the mean rate in bytes per second, if enough has been measured.
-    pub fn get_rate(&self) -> Option<f64> {
-        (self.active_time >= STALL_TIMEOUT)
-            .then(|| self.confirmed_bytes as f64 / self.active_time.as_secs_f64())
-    }
-
     /// Records a receipt, which can overtake the last status and then confirms the remaining bytes.
     pub fn record_receipt(&mut self, body_length: usize) {
-        let held_bytes = self.holders.first().map_or(0, |holder| holder.1);
-        let remaining_bytes =
-            (body_length as u64).saturating_sub(self.furthest_offset.max(held_bytes));
-        if self.updated_at.is_some() && remaining_bytes > 0 {
+        let remaining_bytes = (body_length as u64).saturating_sub(self.furthest_offset);
+        if self.has_sent && remaining_bytes > 0 {
             self.record_status(remaining_bytes, body_length as u64);
         }
     }
@@ -145,7 +64,7 @@ impl UploadRecord {
 
 impl fmt::Display for UploadRecord {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Some((node, held_bytes)) = self.holders.first().filter(|it| it.1 > 0) else {
+        let Some((node, held_bytes)) = self.holders.iter().max_by_key(|it| it.1) else {
             return formatter.write_str("no node confirmed a byte of the upload");
         };
         let rate = self.confirmed_bytes as f64 / self.active_time.as_secs_f64().max(0.001);

@@ -51,15 +51,12 @@ pub const NODE_DOWN_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A node that has been silent for this long is lost: it extends no deadline, and its copies of
 /// bodies no longer count. Banks check their coordinator within this time before the deadline.
 pub const NODE_LOST_TIMEOUT: Duration = Duration::from_secs(3);
-/// A bank moves a small body away from a coordinator that has sent no status for this long. In a burst,
-/// earlier hedges would each cost a handshake and sustain the overload.
-pub const SMALL_BODY_STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 /// An upload or an overdue call that gets no answer for this long has stalled, and its connection is checked.
 pub const STALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// A dial that gets no answer is replaced after at most this time and one round trip.
 pub const DIAL_INTERVAL: Duration = Duration::from_millis(400);
-/// While an upload is stalled, its bank calls a further node at this interval. The second is a coordinator.
-pub const UPLOAD_HEDGE_INTERVAL: Duration = Duration::from_millis(750);
+/// While an upload is stalled, its bank asks a further node for its offset at this interval. The second is a coordinator.
+pub const OFFSET_QUERY_INTERVAL: Duration = Duration::from_millis(750);
 /// A client's longer round trip counts as this one: a busy machine or a lost packet has delayed the handshake.
 pub const MAX_CLIENT_ROUND_TRIP: Duration = Duration::from_millis(400);
 /// A new connection takes this many round trips until the first bytes of an upload arrive.
@@ -267,7 +264,7 @@ impl Timeouts {
             "a bank whose outage ends at the deadline must be seen before it counts as silent"
         );
         assert!(
-            STALL_TIMEOUT + UPLOAD_HEDGE_INTERVAL + heartbeat_period < bank_silence,
+            STALL_TIMEOUT + OFFSET_QUERY_INTERVAL + heartbeat_period < bank_silence,
             "a bank that reaches no ingest node must reach a coordinator before it counts as silent"
         );
         assert!(

@@ -99,6 +99,8 @@ pub struct CurrentRound {
     pub min_upload_rate: u32,
     /// The least time for which a silent bank is awaited after the deadline.
     pub silence_timeout_ms: u64,
+    /// The time after the deadline by which an upload that outlasts the body window must be able to finish.
+    pub upload_limit_ms: u64,
     /// The time from the arrival of the request until `remaining_ms` was read. Release 0.3 leaves it out.
     pub waited_ms: Option<u64>,
 }

@@ -2,14 +2,11 @@
 
 use std::sync::Arc;
 
-pub use proofgate_core::flow::STATUS_INTERVAL;
+pub use proofgate_core::flow::{EAGER_BYTES, STATUS_INTERVAL};
 use proofgate_core::{
     BankSigned, Header, Principal, Signed, decision::Verdicts, state::BodyReports,
 };
 use proofgate_transport::Endpoint;
-
-/// A body of at most this length is sent whole with its request, and so needs no round trip.
-pub const EAGER_BYTES: usize = 120 * 1_024;
 
 /// Starts or resumes the upload of a body to an ingest role. The chunks that follow are the whole body if it has at most
 /// [`EAGER_BYTES`], and otherwise the bytes that the node's [`Credit`] asks for.
@@ -30,6 +27,12 @@ pub struct Upload {
     pub unreachable_nodes: Vec<Principal>,
     /// Whether the sender, a node, asks for the verdict of the receiver's site.
     pub needs_verdict: bool,
+    /// Whether the call only asks if the node would take the body. No chunks follow, and the last status is
+    /// [`UploadStatus::InProgress`] with the bytes that the node has.
+    pub is_query: bool,
+    /// A random number of the bank's process. A call replaces an earlier one of the same sender. It waits for that of
+    /// another sender, which ends with `Aborted` if it is too slow.
+    pub sender_id: u64,
 }
 
 impl Upload {
@@ -41,6 +44,8 @@ impl Upload {
             is_restart: false,
             unreachable_nodes: Vec::new(),
             needs_verdict: false,
+            is_query: false,
+            sender_id: 0,
         }
     }
 }
@@ -51,7 +56,7 @@ impl Upload {
 pub enum UploadStatus {
     /// The node is working on the upload, or waits for the sender.
     InProgress {
-        /// What the sender may send, or `None` while the node waits for the header or for memory.
+        /// What the sender may send, or `None` while the node keeps the upload waiting.
         credit: Option<Credit>,
         /// The nodes to which it forwards the body. If it fails, the upload can resume there.
         partners: Vec<Endpoint>,

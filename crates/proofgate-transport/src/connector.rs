@@ -39,6 +39,7 @@ pub(crate) struct Connection {
     pub min_round_trip: Mutex<Duration>,
     pub task: AbortHandle,
     pub is_relayed: bool,
+    pub is_proxied: bool,
 }
 
 /// Connects to `endpoint`, through each of `relays` in turn.
@@ -130,6 +131,7 @@ pub(crate) async fn open_connection(
         round_trip,
         min_round_trip: Mutex::new(round_trip),
         task: task.abort_handle(),
+        is_proxied: route.proxy.is_some(),
         is_relayed: !relays.is_empty(),
     })
 }

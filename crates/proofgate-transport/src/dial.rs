@@ -50,7 +50,7 @@ pub(crate) struct DialOptions {
 /// The way to one server.
 pub(crate) struct Route<'a> {
     target: Uri,
-    proxy: Option<&'a Proxy>,
+    pub proxy: Option<&'a Proxy>,
     source_address: Option<IpAddr>,
     round_trip: Duration,
     /// The addresses of the proxy if there is one, or else of the target.

@@ -99,6 +99,11 @@ impl ConnectionHandle<'_> {
         self.connection.round_trip
     }
 
+    /// Returns whether the connection is a tunnel through an HTTP proxy.
+    pub fn is_proxied(&self) -> bool {
+        self.connection.is_proxied
+    }
+
     /// Returns whether the connection has been idle for so long that only an answer shows that it works.
     pub fn may_be_dropped(&self) -> bool {
         self.get_silence() >= MAX_TRUSTED_IDLE_TIME

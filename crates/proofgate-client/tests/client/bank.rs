@@ -1,9 +1,9 @@
 //! Submissions, receipts and recovery from the bank's own crash.
 
-use std::{fs::File, os::unix::fs::FileExt, path::PathBuf, sync::Arc, time::Duration};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use proofgate_client::{Accepted, Bank, Error, PreparedSubmission, read_receipt};
+use proofgate_client::{Accepted, Bank, Error, read_receipt};
 use proofgate_core::{AbortReason, BankId, Refusal, Statement};
 
 use crate::{
@@ -19,15 +19,6 @@ fn get_submission_path(bank: &Bank, round: u64) -> PathBuf {
         .nth(2)
         .unwrap()
         .join(format!("submission-{round}.bin"))
-}
-
-/// Returns a bank, a submission whose body stays on disk, and the unlocked `upload.lock`.
-async fn prepare_large_submission(cluster: &Cluster) -> (Bank, PreparedSubmission, File) {
-    let bank = cluster.open_bank(0);
-    let round = bank.await_next_round().await.unwrap();
-    let prepared = bank.prepare(&round, vec![1_i16; 200_000]).await.unwrap();
-    let path = get_submission_path(&bank, 1).with_file_name("upload.lock");
-    (bank, prepared, File::create(path).unwrap())
 }
 
 #[track_caller]
@@ -196,45 +187,6 @@ async fn concurrent_processes_of_one_bank_make_one_commitment() {
             .map(get_first_receipt)
             .all(|first| first == accepted)
     );
-}
-
-#[tokio::test]
-async fn an_upload_without_progress_does_not_block_that_of_another_process() {
-    let cluster = Cluster::start(200_000).await;
-    (0..3).for_each(|index| cluster.set_fault(index, Fault::QueuedUploads(Duration::MAX)));
-    let (bank, prepared, lock) = prepare_large_submission(&cluster).await;
-    let (other, other_prepared) = (cluster.open_bank(0), prepared.clone());
-    tokio::spawn(async move { other.send(&other_prepared).await });
-    wait_until(|| cluster.count_calls("Upload") > 0).await;
-    assert!(lock.try_lock().is_err());
-    (0..3).for_each(|index| cluster.set_fault(index, Fault::None));
-    bank.send(&prepared).await.unwrap();
-}
-
-#[tokio::test]
-async fn a_process_uploads_only_after_the_upload_of_another_has_ended() {
-    let cluster = Cluster::start(200_000).await;
-    let (bank, prepared, lock) = prepare_large_submission(&cluster).await;
-    lock.lock().unwrap();
-    let hold_lock = async {
-        while cluster.count_calls("Submit") < 3 && cluster.count_calls("Upload") == 0 {
-            lock.write_all_at(&rand::random::<[u8; 8]>(), 0).unwrap();
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-        assert_eq!(cluster.count_calls("Upload"), 0);
-        lock.unlock().unwrap();
-    };
-    tokio::join!(bank.send(&prepared), hold_lock).0.unwrap();
-}
-
-#[tokio::test]
-async fn a_suspended_process_does_not_block_the_upload_of_another() {
-    let cluster = Cluster::start(200_000).await;
-    let (bank, prepared, lock) = prepare_large_submission(&cluster).await;
-    lock.lock().unwrap();
-    bank.send(&prepared).await.unwrap();
-    let timings_path = get_submission_path(&bank, 1).with_file_name("timings.json");
-    wait_until(|| timings_path.exists()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -376,12 +376,19 @@ impl Node {
         if request.is_restart {
             self.calls.lock().push("RestartedUpload");
         }
-        let queue_time = match self.begin_call("Upload").await? {
+        let queue_time = match self
+            .begin_call(["Upload", "UploadQuery"][usize::from(request.is_query)])
+            .await?
+        {
             Fault::FailingUploads(status) => return Err(status),
             Fault::StalledUploads => std::future::pending().await,
             Fault::QueuedUploads(delay) => delay,
             _ => Duration::ZERO,
         };
+        if request.is_query {
+            let (credit, partners) = (Some(Credit::default()), Vec::new());
+            return Ok(UploadStatus::InProgress { credit, partners });
+        }
         let (statuses, start) = (
             chunks.get_interim_sender::<Upload>(),
             tokio::time::Instant::now(),

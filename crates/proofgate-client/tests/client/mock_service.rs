@@ -326,6 +326,7 @@ impl Service {
             current: current.map(|announcement| CurrentRound {
                 min_upload_rate: 500_000,
                 silence_timeout_ms: 1_000,
+                upload_limit_ms: 150_000,
                 waited_ms: None,
                 announcement,
                 phase: Phase::Open,

@@ -5,14 +5,20 @@
 mod admission;
 mod copy_calls;
 mod partners;
-mod upload_targets;
+mod resumable_upload;
+mod upload_turns;
+mod watchdog;
 
 use std::time::Duration;
 
 pub use admission::{ADMISSION_INTERVAL, Admission, Bottleneck, NodeLoad};
 pub use copy_calls::CopyCalls;
 pub use partners::{CopyContext, PARTNER_DELAY_WINDOW, Partners};
-pub use upload_targets::{HeldBytes, NextStep, UploadTargets};
+pub use resumable_upload::{
+    EAGER_BYTES, MIN_SAVED_BYTES, ResumableUpload, UploadFailure, UploadStep,
+};
+pub use upload_turns::UploadTurns;
+pub use watchdog::{HeldBytes, UploadTerms};
 
 /// The unit in which a body is written, forwarded, checked and resumed.
 pub const BLOCK_BYTES: usize = 256 << 10;

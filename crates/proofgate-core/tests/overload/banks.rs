@@ -1,11 +1,8 @@
-//! The banks. Each runs the real [`UploadTargets`] over a link of its own.
+//! The banks. Each runs the real [`ResumableUpload`] over a link of its own.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeSet, time::Duration};
 
-use proofgate_core::{flow::*, state::*, timeouts::STALL_TIMEOUT, *};
+use proofgate_core::{flow::*, state::*, timeouts::*, *};
 use rand::{RngExt, rngs::StdRng};
 
 use crate::{
@@ -28,9 +25,9 @@ pub struct Bank {
     pub sent_bytes: f64,
     /// When its next upload starts, if none is running.
     start_at: Option<Duration>,
-    targets: Option<UploadTargets>,
-    /// The id of the transfer of each call.
-    calls: BTreeMap<Principal, u64>,
+    upload: Option<ResumableUpload>,
+    /// The id of the transfer of its call.
+    call: Option<u64>,
     connections: BTreeSet<Principal>,
     /// The time of its latest status or poll.
     active_at: Duration,
@@ -49,8 +46,8 @@ impl Bank {
                 dies_at_share: (bank.0 < scenario.dead_count).then(|| rng.random_range(0.1..0.9)),
                 sent_bytes: 0.0,
                 start_at: Some(last_start - scenario.burst.mul_f64(rng.random())),
-                targets: None,
-                calls: BTreeMap::new(),
+                upload: None,
+                call: None,
                 connections: BTreeSet::new(),
                 active_at: Duration::ZERO,
             }
@@ -74,12 +71,10 @@ impl World {
         }
         let bank = &mut self.banks[index];
         let is_dead = bank.is_dead(self.body_bytes);
-        let Some(targets) = bank.targets.as_mut().filter(|_| !is_dead) else {
+        let Some(upload) = bank.upload.as_mut().filter(|_| !is_dead) else {
             return;
         };
-        let step = targets.choose_next_step(leader, instant);
-        let is_stopped = |node: &Principal, _: &mut u64| !targets.is_running(*node);
-        let stopped = Vec::from_iter(bank.calls.extract_if(.., is_stopped));
+        let step = upload.choose_next_step(leader, instant);
         if now >= bank.active_at + STALL_TIMEOUT {
             bank.active_at = now;
             let id = bank.id;
@@ -87,14 +82,14 @@ impl World {
                 world.leader.polled_at.insert(id, world.now);
             });
         }
-        (stopped.into_iter()).for_each(|(_, id)| self.cancel_transfer(id));
         match step {
-            NextStep::Call(node) => self.call_node(index, node),
-            NextStep::Fail => {
+            UploadStep::Call(node) => self.call_node(index, node),
+            UploadStep::Query(node) => self.query_node(index, node),
+            UploadStep::Fail => {
                 self.end_upload(index);
                 self.banks[index].start_at = Some(now + RETRY_DELAY);
             }
-            NextStep::WaitUntil(_) | NextStep::WaitForStatus => {}
+            UploadStep::Wait(_) => {}
         }
     }
 
@@ -102,7 +97,8 @@ impl World {
         let (coordinators, bank) = (self.list_coordinators(), &mut self.banks[index]);
         let mut assigned = self.leader.view.placement.list_targets(bank.id.bank);
         assigned.truncate(MAX_TARGET_COUNT);
-        bank.targets = Some(UploadTargets::new(&[], &assigned, &coordinators, false));
+        let (length, targets) = (self.body_bytes as usize, (&assigned[..], &coordinators[..]));
+        bank.upload = Some(ResumableUpload::new(length, &[], targets, false));
         bank.active_at = self.now;
         let Some(submission) = bank.submission.take() else {
             return;
@@ -115,26 +111,64 @@ impl World {
     }
 
     fn end_upload(&mut self, index: usize) {
-        self.banks[index].targets = None;
-        let calls = std::mem::take(&mut self.banks[index].calls);
-        calls.into_values().for_each(|id| self.cancel_transfer(id));
+        self.banks[index].upload = None;
+        if let Some(id) = self.banks[index].call.take() {
+            self.cancel_transfer(id);
+        }
     }
 
-    fn call_node(&mut self, index: usize, node: Principal) {
-        let (id, instant, bank) = (self.create_id(), self.get_instant(), &mut self.banks[index]);
-        let targets = bank.targets.as_ref().expect("an upload is running");
-        let has_alternative = targets.list_unreachable(node, instant).is_empty();
-        let replaced = bank.calls.insert(node, id);
+    /// Runs `event` when a request of the bank has reached `node`, with the nodes that it names as unreachable.
+    fn send_request(
+        &mut self,
+        (index, node): (usize, Principal),
+        event: impl FnOnce(&mut World, Vec<Principal>) + 'static,
+    ) {
+        let bank = &mut self.banks[index];
+        let upload = bank.upload.as_ref().expect("an upload is running");
+        let unreachable = upload.list_unreachable(node);
         let handshake_count = 2 * u32::from(bank.connections.insert(node));
-        replaced.into_iter().for_each(|id| self.cancel_transfer(id));
         self.report.call_count += 1;
         let Some(round_trip) = self.get_round_trip(End::Bank, End::Node(node)) else {
             return;
         };
         self.schedule(round_trip * handshake_count, move |world| {
-            world.send(End::Bank, End::Node(node), move |world| {
-                if world.banks[index].calls.get(&node) == Some(&id) {
-                    world.open_transfer(id, (index, node), Sender::Bank { has_alternative });
+            world.send(End::Bank, End::Node(node), |world| {
+                event(world, unreachable)
+            });
+        });
+    }
+
+    fn call_node(&mut self, index: usize, node: Principal) {
+        let id = self.create_id();
+        if let Some(replaced) = self.banks[index].call.replace(id) {
+            self.cancel_transfer(replaced);
+        }
+        self.send_request((index, node), move |world, unreachable| {
+            let has_alternative = unreachable.is_empty();
+            if world.banks[index].call == Some(id) {
+                world.open_transfer(id, (index, node), Sender::Bank { has_alternative });
+            }
+        });
+    }
+
+    fn query_node(&mut self, index: usize, node: Principal) {
+        self.send_request((index, node), move |world, unreachable| {
+            let is_left_out = world.nodes[&node].view.placement.is_slow(node);
+            let is_taken = world.takes_body((index, node), unreachable.is_empty())
+                && !(is_left_out && unreachable.is_empty());
+            let held_bytes = world.get_held_bytes(node, index).received;
+            world.send(End::Node(node), End::Bank, move |world| {
+                let instant = world.get_instant();
+                match world.banks[index]
+                    .upload
+                    .as_mut()
+                    .filter(|it| it.is_queried(node))
+                {
+                    Some(upload) if is_taken => upload.record_offset(node, held_bytes, instant),
+                    Some(upload) => {
+                        upload.record_failure(node, UploadFailure::Unavailable, instant)
+                    }
+                    None => {}
                 }
             });
         });
@@ -146,17 +180,26 @@ impl World {
         (index, node): (usize, Principal),
         status: Status,
     ) {
-        let (instant, bank) = (self.get_instant(), &mut self.banks[index]);
-        let is_current = bank.calls.get(&node) == Some(&id);
-        let Some(targets) = bank.targets.as_mut().filter(|_| is_current) else {
+        let (instant, settings) = (self.get_instant(), &self.cluster.get_round().settings);
+        let window = compute_body_window(settings, self.body_bytes as usize);
+        let terms = UploadTerms {
+            deadline: instant - self.now + self.scenario.get_deadline(),
+            min_upload_rate: settings.min_upload_rate,
+            upload_limit: compute_upload_limit(settings, window),
+        };
+        let bank = &mut self.banks[index];
+        let Some(upload) = bank.upload.as_mut().filter(|_| bank.call == Some(id)) else {
             return;
         };
         bank.active_at = self.now;
         match status {
             Status::InProgress(held_bytes, partners) => {
-                targets.record_status(node, held_bytes, &partners, instant)
+                upload.record_status(held_bytes, &partners, Some(terms), instant)
             }
-            Status::Failed => targets.record_failure(node, true, instant),
+            Status::Failed => {
+                bank.call = None;
+                upload.record_failure(node, UploadFailure::Unavailable, instant);
+            }
             Status::Stored => self.end_upload(index),
         }
     }

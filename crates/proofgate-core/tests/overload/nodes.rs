@@ -119,7 +119,7 @@ impl Transfer {
 }
 
 impl World {
-    fn get_held_bytes(&self, node: Principal, bank: usize) -> HeldBytes {
+    pub fn get_held_bytes(&self, node: Principal, bank: usize) -> HeldBytes {
         let bytes = self.nodes[&node]
             .bodies
             .get(&bank)
@@ -127,7 +127,20 @@ impl World {
         let received = bytes as u64;
         let unwritten = received % BLOCK_BYTES as u64 * u64::from(bytes < self.body_bytes);
         let written = received - unwritten;
-        HeldBytes { received, written }
+        let is_limited =
+            !(self.get_delay(node, Kind::Disk) + self.get_delay(node, Kind::Cpu)).is_zero();
+        HeldBytes {
+            received,
+            written,
+            is_awaiting_bank: !is_limited && bytes < self.body_bytes,
+        }
+    }
+
+    pub fn takes_body(&self, (bank, node): (usize, Principal), has_alternative: bool) -> bool {
+        let state = &self.nodes[&node];
+        state.bodies.contains_key(&bank)
+            || state.view.placement.list_nodes().any(|it| it == node)
+            || !has_alternative
     }
 
     pub fn open_transfer(&mut self, id: u64, (bank, node): (usize, Principal), sender: Sender) {
@@ -145,22 +158,15 @@ impl World {
             copies: Vec::new(),
         };
         self.transfers.insert(id, transfer);
-        let state = &self.nodes[&node];
-        let is_taken = state.bodies.contains_key(&bank)
-            || state.view.placement.list_nodes().any(|it| it == node)
-            || !matches!(
-                sender,
-                Sender::Bank {
-                    has_alternative: true
-                }
-            );
-        if !is_taken {
+        if let Sender::Bank { has_alternative } = sender
+            && !self.takes_body((bank, node), has_alternative)
+        {
             return self.end_transfer(id, Status::Failed);
         }
         if matches!(sender, Sender::Holder { .. }) {
             return self.start_transfer(id);
         }
-        let resumes = state.bodies.contains_key(&bank);
+        let resumes = self.nodes[&node].bodies.contains_key(&bank);
         let body_length = self.body_bytes as usize;
         (self.get_node(node).admission).add_upload(id, resumes, body_length);
         self.grant_uploads(node);

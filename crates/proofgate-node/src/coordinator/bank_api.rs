@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Announcement, BankId, Body, Certificate, Digest, Endorsed, Outcome, Refusal, Role,
     derive_parameters, encoding,
-    timeouts::{compute_body_window, compute_silence_wait},
+    timeouts::{compute_body_window, compute_silence_wait, compute_upload_limit},
 };
 use proofgate_proto::{
     bank::{
@@ -84,6 +84,11 @@ async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<R
             extension_ms: round.clock.get_extension_ms(),
             min_upload_rate: round.settings.min_upload_rate,
             silence_timeout_ms: compute_silence_wait(
+                &round.settings,
+                Duration::from_millis(round.clock.get_body_window_ms()),
+            )
+            .as_millis() as u64,
+            upload_limit_ms: compute_upload_limit(
                 &round.settings,
                 Duration::from_millis(round.clock.get_body_window_ms()),
             )

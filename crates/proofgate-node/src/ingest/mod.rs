@@ -19,6 +19,7 @@ mod transfers;
 mod unreachable;
 mod upload;
 mod upload_queue;
+mod upload_turns;
 
 use std::{
     convert::Infallible,
@@ -50,6 +51,7 @@ use self::{
     transfers::Transfers,
     unreachable::UnreachableNodes,
     upload_queue::UploadQueue,
+    upload_turns::TurnTable,
 };
 use crate::{
     claim_client::ClaimClient,
@@ -126,6 +128,7 @@ pub(crate) struct Ingest {
     transfers: Transfers,
     last_bytes: LastBytes,
     upload_queue: UploadQueue,
+    upload_turns: TurnTable,
     pub bank_polls: BankPolls,
     unreachable_nodes: UnreachableNodes,
     partners: PartnerLinks,
@@ -159,6 +162,7 @@ impl Ingest {
             transfers: Transfers::default(),
             last_bytes: LastBytes::default(),
             upload_queue: UploadQueue::default(),
+            upload_turns: TurnTable::default(),
             bank_polls: BankPolls::default(),
             unreachable_nodes: UnreachableNodes::default(),
             partners: PartnerLinks::new(node),

@@ -11,7 +11,7 @@ use proofgate_core::{
     timeouts::NODE_DOWN_TIMEOUT,
 };
 use proofgate_dataplane::body::{Origin, ReceiveError, Received, Receiver, RoundBodies, Transfer};
-use proofgate_proto::upload::{EAGER_BYTES, STATUS_INTERVAL, Upload, UploadStatus};
+use proofgate_proto::upload::{Credit, EAGER_BYTES, STATUS_INTERVAL, Upload, UploadStatus};
 use proofgate_transport::{ChunkReader, Peer, RequestPermit, Status};
 use tokio::time::{Instant, timeout};
 
@@ -43,12 +43,22 @@ pub(super) async fn handle_upload(
     mut chunks: ChunkReader,
 ) -> Result<UploadStatus, Status> {
     let open = OpenUpload::register(&ingest, peer, upload, &chunks)?;
+    let receive = Box::pin(open.clone().receive_body(&mut chunks));
+    let receive = match open.origin == Origin::Bank && !open.upload.is_query {
+        true => (ingest.upload_turns)
+            .run_in_turn((open.id, &open.upload, &open.transfer), receive)
+            .left_future(),
+        false => receive.right_future(),
+    };
     tokio::select! {
         biased;
         // A node that is cut off cannot log a body, so it sends the sender to another node.
         () = ingest.leader_connection.wait_until_cut_off() => Err(to_retry("this node does not reach the leader")),
-        result = open.clone().receive_body(&mut chunks) => {
-            result.inspect(|_| ingest.transfers.last_success.record_occurrence())
+        result = receive => {
+            if result.is_ok() && !open.upload.is_query {
+                ingest.transfers.last_success.record_occurrence();
+            }
+            result
         }
         status = open.send_statuses() => Err(status),
     }
@@ -110,16 +120,24 @@ impl OpenUpload {
             if view.has_ended(round) {
                 return Status::failed_precondition(format!("{round} has ended"));
             }
-            let is_unfinished = self.transfer.count_received_bytes() < self.upload.length;
-            let has_alternative = self.upload.unreachable_nodes.is_empty();
-            if is_unfinished && has_alternative && *is_left_out.borrow() {
-                return to_retry("this node is slower than the others");
+            if let Err(status) = self.check_left_out() {
+                return status;
             }
             if ingest.store.is_disk_stalled() {
                 ingest.disk_stall.record_occurrence();
             } else if !self.is_stuck() {
                 self.transfer.send_status();
             }
+        }
+    }
+
+    /// A node that has left the ring hands over the unfinished uploads whose senders have an alternative.
+    fn check_left_out(&self) -> Result<(), Status> {
+        let is_unfinished = self.transfer.count_received_bytes() < self.upload.length;
+        let is_left_out = *(self.ingest.leader_connection.subscribe_to_left_out()).borrow();
+        match is_unfinished && is_left_out && self.upload.unreachable_nodes.is_empty() {
+            true => Err(to_retry("this node is slower than the others")),
+            false => Ok(()),
         }
     }
 
@@ -163,6 +181,15 @@ impl OpenUpload {
             .shared();
         if self.origin == Origin::Bank && !self.is_taken_here(&bodies) {
             return Err(to_retry("this node takes no new bodies"));
+        }
+        if self.upload.is_query {
+            self.check_left_out()?;
+            let credit = Some(Credit {
+                received_bytes: bodies.count_held_bytes(self.id),
+                ..Credit::default()
+            });
+            let partners = Vec::new();
+            return Ok(UploadStatus::InProgress { credit, partners });
         }
         let resumes = bodies.count_entries(self.id.bank) > 0;
         if !is_logged && !bodies.try_add_entry(self.id, MAX_ATTEMPTS as usize) {

@@ -22,6 +22,8 @@ enum PathFault {
     Congestion,
     /// The bank's first node is unreachable, and the path to its second is congested.
     CongestionAfterMove,
+    /// The paths to all ingest nodes but the last are congested.
+    RepeatedCongestion,
 }
 
 define_tests! {
@@ -29,6 +31,7 @@ define_tests! {
     upload_leaves_a_path_that_is_too_slow_for_the_body_window: leave_path(PathFault::Congestion);
     upload_leaves_a_path_that_drops_large_packets: leave_path(PathFault::BlackHoleDuringCall);
     upload_that_has_moved_leaves_a_path_that_is_too_slow: leave_path(PathFault::CongestionAfterMove);
+    upload_leaves_a_second_path_that_is_too_slow: leave_path(PathFault::RepeatedCongestion);
 }
 
 /// The clock is held. The congested path needs 20 s for the body, whose window ends after about 7 s.
@@ -70,18 +73,30 @@ async fn leave_path(fault: PathFault) {
             }
         }
         PathFault::Congestion => {
-            link.state.lock().congested_address = address;
+            link.state.lock().congested_addresses.extend(address);
             send.await
         }
         PathFault::CongestionAfterMove => {
             link.state.lock().blocked_addresses.extend(address);
-            link.state.lock().congested_address = Some(targets[1].address.clone());
+            link.state.lock().congested_addresses.insert(targets[1].address.clone());
+            send.await
+        }
+        PathFault::RepeatedCongestion => {
+            let addresses = targets[..2].iter().map(|it| it.address.clone());
+            link.state.lock().congested_addresses.extend(addresses);
             send.await
         }
     }
     .unwrap();
     let body_length = prepared.load_submission().await.unwrap().body.len();
-    let sent_bytes = link.state.lock().congested_bytes;
+    let state = link.state.lock();
+    let sent_bytes = match fault {
+        // A closed tunnel still sends its buffer, so the paths count separately.
+        PathFault::RepeatedCongestion => (state.congested_addresses.iter())
+            .filter_map(|address| state.bytes_by_address.get(address).copied())
+            .fold(0, usize::max),
+        _ => state.congested_bytes,
+    };
     assert!(
         sent_bytes < body_length,
         "{sent_bytes} bytes took that path"
@@ -91,8 +106,7 @@ async fn leave_path(fault: PathFault) {
 
 /// A proxy sends its buffer even if the bank has closed the tunnel, and that competes with the resumed upload.
 #[tokio::test]
-#[should_panic(expected = "known issue: the proxy buffers")]
-async fn known_issue_outage_leaves_no_more_bytes_in_a_proxy_than_a_resumption_allows_for() {
+async fn outage_leaves_no_more_bytes_in_a_proxy_than_a_resumption_allows_for() {
     const DIMENSION: usize = 2_000_000;
     let mut setup = Setup::new(3, 0);
     setup.dimension = DIMENSION;
@@ -120,6 +134,6 @@ async fn known_issue_outage_leaves_no_more_bytes_in_a_proxy_than_a_resumption_al
     let buffered_bytes = proxy.received_bytes.load(Relaxed) - link.state.lock().sent_bytes;
     assert!(
         buffered_bytes <= allowed_bytes,
-        "known issue: the proxy buffers {buffered_bytes} bytes; expected at most {allowed_bytes}"
+        "the proxy buffers {buffered_bytes} bytes; expected at most {allowed_bytes}"
     );
 }

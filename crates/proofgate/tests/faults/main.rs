@@ -18,6 +18,7 @@ mod bank_congestion;
 mod bank_deadlines;
 mod bank_networks;
 mod bank_paths;
+mod bank_ranks;
 mod banks;
 mod batches;
 mod byzantine_evidence;

@@ -279,7 +279,7 @@ async fn known_issue_node_behind_a_full_link_is_not_reported_as_unreachable_from
             .send_header(&submission, Default::default());
         run_with_timeout("the header", send).await.unwrap();
         let session = link.open_bank(&cluster, id).get_session().clone();
-        link.state.lock().congested_address = Some(targets[0].address.clone());
+        (link.state.lock().congested_addresses).insert(targets[0].address.clone());
         link.state.lock().round_trip = Duration::from_secs(3);
         let is_connected = async || {
             session

@@ -44,9 +44,9 @@ pub struct LinkState {
     pub blocked_addresses: BTreeSet<String>,
     /// The path to this address drops large packets, and passes those of the other direction.
     pub black_hole_address: Option<String>,
-    /// The path to this address carries a tenth of the usual rate.
-    pub congested_address: Option<String>,
-    /// The bytes that were sent on that path.
+    /// The path to each of these addresses carries a tenth of the usual rate.
+    pub congested_addresses: BTreeSet<String>,
+    /// The bytes that were sent on those paths.
     pub congested_bytes: usize,
     pub sent_bytes: usize,
     /// The bytes that were sent to each address.
@@ -151,7 +151,7 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
         let is_too_large = byte_count > MAX_SMALL_WRITE_BYTES
             && state.black_hole_address.as_deref() == Some(address);
         let passes = !is_dropped(&state) && !state.is_down() && !is_too_large;
-        let is_congested = state.congested_address.as_deref() == Some(address);
+        let is_congested = state.congested_addresses.contains(address);
         state.congested_bytes += byte_count * usize::from(is_congested);
         state.sent_bytes += byte_count * usize::from(passes);
         *state.bytes_by_address.entry(address.into()).or_default() += byte_count;
@@ -167,7 +167,7 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
     let ((client_reader, client_writer), (server_reader, server_writer)) =
         (tokio::io::split(client), server.split());
     let get_time_per_byte = || match &*state.lock() {
-        state if state.congested_address.as_deref() == Some(address) => UPSTREAM_TIME_PER_BYTE * 10,
+        state if state.congested_addresses.contains(address) => UPSTREAM_TIME_PER_BYTE * 10,
         state if state.is_very_slow => UPSTREAM_TIME_PER_BYTE * 20,
         state => UPSTREAM_TIME_PER_BYTE * if state.is_slow { 4 } else { 1 },
     };

@@ -1,0 +1,106 @@
+//! Lets the calls of a bank for one body take turns, as [`UploadTurns`] decides.
+
+use std::{
+    collections::HashMap,
+    sync::{Arc, Weak},
+};
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use proofgate_core::{SubmissionId, flow::UploadTurns};
+use proofgate_dataplane::body::Transfer;
+use proofgate_proto::upload::{STATUS_INTERVAL, Upload};
+use proofgate_transport::Status;
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout},
+};
+
+#[derive(Default)]
+pub(super) struct TurnTable(Mutex<HashMap<SubmissionId, Weak<BodyTurns>>>);
+
+#[derive(Default)]
+struct BodyTurns {
+    /// Its queue is in order of arrival.
+    turns: tokio::sync::Mutex<UploadTurns>,
+    /// The sender id of each waiting call.
+    waiters: Mutex<Vec<Weak<u64>>>,
+    new_waiter: Notify,
+}
+
+/// Removes the entry of a body with its last call.
+struct TableEntry<'a>(&'a TurnTable, SubmissionId, Option<Arc<BodyTurns>>);
+
+impl Drop for TableEntry<'_> {
+    fn drop(&mut self) {
+        let mut table = self.0.0.lock();
+        if self.2.take().and_then(Arc::into_inner).is_some() {
+            table.remove(&self.1);
+        }
+    }
+}
+
+impl TurnTable {
+    /// Runs `receive` once the earlier calls for the body `id` have ended, and cancels it if a later one takes over.
+    pub async fn run_in_turn<T>(
+        &self,
+        (id, upload, transfer): (SubmissionId, &Upload, &Transfer),
+        receive: impl Future<Output = Result<T, Status>>,
+    ) -> Result<T, Status> {
+        let entry = {
+            let mut table = self.0.lock();
+            let body = table.get(&id).and_then(Weak::upgrade).unwrap_or_default();
+            table.insert(id, Arc::downgrade(&body));
+            TableEntry(self, id, Some(body))
+        };
+        let body = entry.2.as_deref().expect("it is set until the drop");
+        let mut turns = match body.turns.lock().now_or_never() {
+            Some(turns) => turns,
+            None => body.wait_for_turn(upload, transfer).await,
+        };
+        turns.start_turn();
+        let keep_turn = async move {
+            // A whole body is stored whatever its sender does, and later calls wait for that result.
+            while transfer.count_received_bytes() < upload.length {
+                let waiters = body.list_waiters();
+                let ends = turns.record_progress(
+                    transfer.count_received_bytes(),
+                    transfer.get_idle_ms() > 0,
+                    !waiters.is_empty(),
+                    Instant::now().into(),
+                );
+                // A sender calls again only after it has given up its connection.
+                if ends || waiters.contains(&upload.sender_id) {
+                    return Err(Status::aborted("a newer upload of this body took over"));
+                }
+                _ = timeout(STATUS_INTERVAL, body.new_waiter.notified()).await;
+            }
+            Ok(())
+        };
+        tokio::select! {
+            biased;
+            result = receive => result,
+            Err(status) = keep_turn => Err(status),
+        }
+    }
+}
+
+impl BodyTurns {
+    async fn wait_for_turn(
+        &self,
+        upload: &Upload,
+        transfer: &Transfer,
+    ) -> tokio::sync::MutexGuard<'_, UploadTurns> {
+        let waiter = Arc::new(upload.sender_id);
+        self.waiters.lock().push(Arc::downgrade(&waiter));
+        self.new_waiter.notify_one();
+        transfer.send_status();
+        self.turns.lock().await
+    }
+
+    fn list_waiters(&self) -> Vec<u64> {
+        let mut waiters = self.waiters.lock();
+        waiters.retain(|waiter| waiter.strong_count() > 0);
+        Vec::from_iter(waiters.iter().filter_map(|it| Some(*it.upgrade()?)))
+    }
+}
