@@ -134,11 +134,15 @@ fn convert_fields(message: &MessageDescriptor, constructor: &str) -> Arm {
         bindings += &format!("{name}: _, ");
         values += &format!("{name}: Default::default(), ");
     }
+    let completion = match get_option(message, "complete_with").as_str() {
+        None | Some("") => String::new(),
+        Some(method) => format!(".{method}()"),
+    };
     Arm {
         value_pattern: format!("{constructor} {{ {bindings} }}"),
         message: build_message(message),
         message_pattern: "message".into(),
-        value: format!("{constructor} {{ {values} }}"),
+        value: format!("{constructor} {{ {values} }}{completion}"),
     }
 }
 

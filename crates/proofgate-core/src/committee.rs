@@ -7,7 +7,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    CoordinatorId, Digest, Endorsed, PublicKey, SignatureError, Statement,
+    CoordinatorId, Digest, Endorsed, PublicKey, SignatureError, Statement, TaskId,
     consortium_error::ConsortiumError, encoding, signed::verify_signature_once,
 };
 
@@ -148,13 +148,68 @@ impl Committee {
 }
 
 /// The founding committee and its verified successors.
+///
+/// A further task inherits the cluster's changes up to the version in its id. It has its own from then on, with the
+/// same members and its own `first_round`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CommitteeChain {
     pub(crate) founding: Committee,
     pub(crate) changes: Vec<Endorsed<Committee>>,
+    /// For a further task, the latest inherited committee, with the id of the task.
+    #[serde(skip)]
+    pub(crate) task_founding: Option<Committee>,
 }
 
 impl CommitteeChain {
+    /// Returns what `task` inherits of this chain, which is that of its cluster.
+    pub fn to_task(&self, task: TaskId) -> Self {
+        if task.to_cluster_id() == self.founding.cluster_id {
+            return self.clone();
+        }
+        let changes = self
+            .changes
+            .iter()
+            .take(task.get_committee_version() as usize);
+        let inherited = changes
+            .clone()
+            .next_back()
+            .map_or(&self.founding, |it| &it.statement);
+        Self {
+            founding: self.founding.clone(),
+            changes: changes.cloned().collect(),
+            task_founding: Some(Committee {
+                cluster_id: task.to_cluster_id(),
+                first_round: 0,
+                ..inherited.clone()
+            }),
+        }
+    }
+
+    /// Returns the id of the cluster, whichever task this chain belongs to.
+    pub fn get_cluster_id(&self) -> Digest {
+        self.founding.cluster_id
+    }
+
+    /// Returns the task that this chain belongs to.
+    pub fn get_task(&self) -> TaskId {
+        TaskId::from_cluster_id(self.get_first().cluster_id)
+    }
+
+    /// Returns whether this chain of a further task ends before the committee under which the task has started.
+    pub fn lacks_inherited_change(&self) -> bool {
+        (self.task_founding.as_ref())
+            .is_some_and(|first| first.version < self.get_task().get_committee_version())
+    }
+
+    /// Checks that a statement with the `cluster_id` `found` belongs to the task of this chain.
+    pub(crate) fn check_cluster(&self, found: Digest) -> Result<(), SignatureError> {
+        check_cluster(self.get_first().cluster_id, found)
+    }
+
+    fn get_first(&self) -> &Committee {
+        self.task_founding.as_ref().unwrap_or(&self.founding)
+    }
+
     /// Lists the committees, oldest first.
     pub fn list_committees(&self) -> impl Iterator<Item = &Committee> {
         let successors = self.changes.iter().map(|change| &change.statement);
@@ -178,17 +233,18 @@ impl CommitteeChain {
 
     /// Returns the latest committee.
     pub fn get_latest(&self) -> &Committee {
-        self.changes
-            .last()
-            .map_or(&self.founding, |change| &change.statement)
+        self.get_for_round(u64::MAX)
     }
 
     /// Returns the committee that signs `round`.
     pub fn get_for_round(&self, round: u64) -> &Committee {
-        let mut successors = self.changes.iter().map(|change| &change.statement);
-        successors
+        let (first, changes) = (
+            self.get_first(),
+            self.get_changes_after(self.get_first().version),
+        );
+        (changes.iter().map(|change| &change.statement))
             .rfind(|committee| committee.first_round <= round)
-            .unwrap_or(&self.founding)
+            .unwrap_or(first)
     }
 
     /// Returns the changes that follow committee `version`.
@@ -205,9 +261,20 @@ impl CommitteeChain {
         if next.version != latest.version + 1 || next.first_round < latest.first_round {
             return Err(SignatureError::CommitteeOutOfOrder(next.version));
         }
-        self.check_cluster(next.cluster_id)?;
+        let is_inherited = self.lacks_inherited_change();
+        check_cluster(
+            if is_inherited {
+                self.founding.cluster_id
+            } else {
+                latest.cluster_id
+            },
+            next.cluster_id,
+        )?;
         change.verify(latest)?;
         self.changes.push(change);
+        if is_inherited {
+            *self = self.to_task(self.get_task());
+        }
         Ok(())
     }
 
@@ -229,14 +296,13 @@ impl CommitteeChain {
         self.check_cluster(cluster_id)?;
         endorsed.verify(self.get_for_round(round))
     }
+}
 
-    pub(crate) fn check_cluster(&self, found: Digest) -> Result<(), SignatureError> {
-        let expected = self.founding.cluster_id;
-        if found == expected {
-            Ok(())
-        } else {
-            Err(SignatureError::WrongCluster { expected, found })
-        }
+fn check_cluster(expected: Digest, found: Digest) -> Result<(), SignatureError> {
+    if found == expected {
+        Ok(())
+    } else {
+        Err(SignatureError::WrongCluster { expected, found })
     }
 }
 

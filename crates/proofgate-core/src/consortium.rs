@@ -6,7 +6,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Charter, Digest, Endorsed, OperatorKey, Principal, SiteId,
+    Charter, Digest, Endorsed, OperatorKey, Principal, SiteId, TaskId,
     committee::{Committee, CommitteeChain, Member},
     consortium_error::ConsortiumError,
 };
@@ -43,6 +43,9 @@ pub struct Consortium {
     /// no founding coordinator is left.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub committee_changes: Vec<Endorsed<Committee>>,
+    /// The task whose statements are verified, unless that is the default one. It is not in the file.
+    #[serde(skip)]
+    pub task: Option<TaskId>,
 }
 
 impl Consortium {
@@ -67,6 +70,7 @@ impl Consortium {
             upgrade: None,
             coordinators,
             committee_changes: Vec::new(),
+            task: None,
         }
     }
 
@@ -145,13 +149,13 @@ impl Consortium {
 
     /// Returns the founding committee and its verified `committee_changes`.
     pub fn to_chain(&self) -> Result<CommitteeChain, ConsortiumError> {
-        let mut chain = CommitteeChain::new(self);
+        let mut chain = CommitteeChain::new(&self.to_task(self.get_default_task()));
         for change in &self.committee_changes {
             chain
                 .extend(change.clone())
                 .map_err(ConsortiumError::InvalidChange)?;
         }
-        Ok(chain)
+        Ok(chain.to_task(self.get_task_id()))
     }
 
     /// Returns the founding committee.
@@ -189,9 +193,11 @@ pub(crate) fn check_approval_threshold(
 impl CommitteeChain {
     /// Starts a chain at the founding committee of `consortium`.
     pub fn new(consortium: &Consortium) -> Self {
-        Self {
+        let chain = Self {
             founding: consortium.to_committee(),
             changes: Vec::new(),
-        }
+            task_founding: None,
+        };
+        chain.to_task(consortium.get_task_id())
     }
 }

@@ -35,6 +35,7 @@ pub mod signer;
 pub mod state;
 mod statements;
 mod submission;
+mod task;
 pub mod text;
 pub mod timeouts;
 pub mod v1;
@@ -61,6 +62,7 @@ pub use statements::{
     RoundResult, derive_parameters, list_segment_bounds,
 };
 pub use submission::{Body, Commitment, Header, Participant, Participants, Submission};
+pub use task::{InvalidTaskName, MAX_TASK_COUNT, NamedTask};
 pub use violation::Violation;
 pub use weights::{
     BankSizes, CLASS_COUNT, DEFAULT_CLASS_FLOOR, WeightClass, WeightClasses, Weights,

@@ -21,6 +21,11 @@ impl TaskId {
         Self(cluster_id.0)
     }
 
+    /// Returns the `cluster_id` in the statements of this task.
+    pub const fn to_cluster_id(self) -> Digest {
+        Digest(self.0)
+    }
+
     /// Returns round `number` of this task.
     pub const fn to_round(self, number: u64) -> RoundId {
         RoundId { task: self, number }
@@ -57,6 +62,19 @@ impl Consortium {
     /// Returns the task with which the cluster was founded.
     pub fn get_default_task(&self) -> TaskId {
         TaskId::from_cluster_id(self.cluster_id)
+    }
+
+    /// Returns the task whose statements this verifies.
+    pub fn get_task_id(&self) -> TaskId {
+        self.task.unwrap_or(self.get_default_task())
+    }
+
+    /// Returns the root of trust of `task`, which is a task of this cluster.
+    pub fn to_task(&self, task: TaskId) -> Self {
+        Self {
+            task: Some(task).filter(|&task| task != self.get_default_task()),
+            ..self.clone()
+        }
     }
 }
 

@@ -64,7 +64,7 @@ pub(crate) fn find_committee_alarm(coordinator: Principal, state: &ClusterState)
             "every statement needs {majority} of {active_count} coordinators, so rounds survive {tolerance}; replace {} with `proofgate operator add-coordinator`",
             revoked.join(" and ")
         ),
-        age_s: 0,
+        age_s: 0, task: None,
     })
 }
 
@@ -89,6 +89,7 @@ pub(crate) fn find_approval_alarm(coordinator: Principal, state: &ClusterState) 
         kind: kind.into(),
         message,
         age_s: 0,
+        task: None,
     })
 }
 
@@ -124,5 +125,6 @@ pub(crate) fn list_registry_alarms(
         kind: kind.into(),
         message,
         age_s: 0,
+        task: None,
     }]
 }

@@ -89,6 +89,8 @@ pub(crate) struct LeaderConnection {
     exclusions: RwLock<Option<(u64, Exclusions)>>,
     /// The keys of the banks and the operators at that version, on a dedicated ingest node.
     client_keys: RwLock<BTreeMap<Principal, PublicKey>>,
+    /// Those among them that may read each task.
+    task_clients: RwLock<BTreeMap<TaskId, BTreeSet<Principal>>>,
     /// The committees that this node has verified. They can be older or newer than the view.
     committees: RwLock<CommitteeChain>,
     /// Set once a majority has been asked for revocations. No heartbeat is sent before that.
@@ -132,6 +134,7 @@ impl LeaderConnection {
             leader: watch::Sender::new(None),
             exclusions: RwLock::default(),
             client_keys: RwLock::default(),
+            task_clients: RwLock::default(),
             has_learned_revocations: OnceCell::new(),
             retention: watch::Sender::default(),
             raft_ids: Mutex::default(),
@@ -424,6 +427,7 @@ impl LeaderConnection {
         }
         if response.exclusions.is_some() {
             *self.client_keys.write() = response.client_keys.into_iter().collect();
+            *self.task_clients.write() = response.task_clients;
             *self.exclusions.write() = response.exclusions;
             // The command of a revocation waits until every node has confirmed it.
             self.refresh.notify_one();

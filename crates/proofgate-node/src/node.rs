@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use futures::FutureExt;
-use proofgate_core::{Consortium, CoordinatorId, Principal, Role, state::Exclusions};
+use proofgate_core::{Consortium, CoordinatorId, Principal, Role, TaskId, state::Exclusions};
 pub(crate) use proofgate_dataplane::run_blocking;
 use proofgate_proto::{
     bank::{GetRevocation, SignRefusal, SignRevocation},
@@ -27,6 +27,7 @@ use crate::{NodeConfig, monitor::Monitor};
 /// Hashing this much takes about 50 µs.
 const MAX_INLINE_WORK_BYTES: usize = 128 << 10;
 
+/// A node process. A further task has a copy with its own directory, root of trust, alarms and request header.
 pub(crate) struct Node {
     pub config: NodeConfig,
     pub consortium: Consortium,
@@ -90,6 +91,48 @@ impl Node {
             monitor,
             has_stop_signal: Arc::default(),
         }))
+    }
+
+    /// Returns this node for the further `task`.
+    pub fn to_task(&self, task: TaskId, name: &str) -> Arc<Self> {
+        let data_directory = self
+            .config
+            .data_directory
+            .join("tasks")
+            .join(task.to_string());
+        Arc::new(Self {
+            config: NodeConfig {
+                data_directory,
+                ..self.config.clone()
+            },
+            consortium: self.consortium.to_task(task),
+            identity: self.identity.clone(),
+            principal: self.principal,
+            incarnation: self.incarnation,
+            revoked_coordinators: self.revoked_coordinators.clone(),
+            client: self.client.to_task(Some(task)),
+            sum_client: self.sum_client.to_task(Some(task)),
+            relays: self.relays.clone(),
+            monitor: self.monitor.open_task(name),
+            has_stop_signal: self.has_stop_signal.clone(),
+        })
+    }
+
+    /// Returns the data directory of the default task, which contains those of the others.
+    pub fn get_cluster_directory(&self) -> &Path {
+        let depth = if self.consortium.task.is_some() { 2 } else { 0 };
+        (self.config.data_directory.ancestors().nth(depth))
+            .expect("`to_task` appends two components")
+    }
+
+    /// Has `router` raise an alarm for each message of another node that it cannot decode.
+    pub fn report_decode_errors(&self, router: Router) -> Router {
+        let monitor = self.monitor.clone();
+        router.observe_decode_errors(move |peer, status| {
+            if !matches!(peer.principal.role, Role::Bank | Role::Operator) {
+                monitor.report_unreadable_message(peer.principal, status.message());
+            }
+        })
     }
 
     pub fn load_file(config_path: &Path, role: Role) -> anyhow::Result<Arc<Self>> {
@@ -164,16 +207,11 @@ impl Tasks {
             GetRevocation::PATH | SignRefusal::PATH | SignRevocation::PATH => Ok(()),
             _ => authorize(peer),
         });
-        let monitor = node.monitor.clone();
         let mut router = crate::link_probe::add_routes(router);
         if node.principal.role == Role::Coordinator {
             router = router.relay_connections(&node.relays);
         }
-        let router = router.observe_decode_errors(move |peer, status| {
-            if !matches!(peer.principal.role, Role::Bank | Role::Operator) {
-                monitor.report_unreadable_message(peer.principal, status.message());
-            }
-        });
+        let router = node.report_decode_errors(router);
         let server = proofgate_transport::serve(
             listener,
             node.identity.clone(),

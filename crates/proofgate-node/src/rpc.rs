@@ -162,6 +162,8 @@ pub struct HeartbeatResponse {
     pub exclusions: Option<(u64, Exclusions)>,
     /// With the exclusions, a dedicated ingest node gets the keys of the enrolled banks and of the operators.
     pub client_keys: Vec<(proofgate_core::Principal, proofgate_core::PublicKey)>,
+    /// It then also gets those among them that may read each task.
+    pub task_clients: std::collections::BTreeMap<TaskId, std::collections::BTreeSet<Principal>>,
 }
 
 /// Asks any coordinator whether the caller should store a body. The answer waits briefly for the header.

@@ -50,6 +50,10 @@ pub struct View {
 /// What the leader knows of one task.
 #[derive(Clone, Debug)]
 pub struct TaskView {
+    /// Its name.
+    pub name: String,
+    /// The changes of its committee since its creation. The default task has none here.
+    pub committee_changes: Vec<Endorsed<Committee>>,
     /// The announcement of the round that is not yet certified.
     pub announcement: Option<Arc<Endorsed<Announcement>>>,
     /// The time until the deadline of that round; `u64::MAX` without one.
@@ -104,6 +108,8 @@ impl View {
     /// Returns the view of `task`. A task that the leader does not list has no rounds.
     pub(crate) fn get_task(&self, task: TaskId) -> &TaskView {
         static UNLISTED: TaskView = TaskView {
+            name: String::new(),
+            committee_changes: Vec::new(),
             announcement: None,
             remaining_ms: u64::MAX,
             verdict_site_count: 0,

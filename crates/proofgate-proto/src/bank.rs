@@ -42,6 +42,7 @@ define_rpcs! {
     GetOutcomes -> Result<Vec<(Digest, Option<Outcome>)>, Refusal>, [Bank], SMALL_MESSAGE_BYTES, MIB;
     GetRevocation -> Revocation, [Bank], SMALL_MESSAGE_BYTES, MIB;
     SignRevocation -> Option<Signed<RefusalNotice>>, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    ListTasks -> TaskList, [Bank, Operator], SMALL_MESSAGE_BYTES, 16 * MIB;
     GetRoundRequirements -> RoundRequirements, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ProbeDownload -> NodeClock, [Bank], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ProbeUpload -> UploadRate, [Bank, Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -55,6 +56,8 @@ define_rpcs! {
     SubscribeToResult -> Arc<Endorsed<Certificate>>, [Bank], SMALL_MESSAGE_BYTES, MIB;
     ReadProof -> Bytes, [Bank, Operator, Coordinator], SMALL_MESSAGE_BYTES, 16 * MIB;
 }
+
+pub use crate::tasks::{ListTasks, TaskList, TaskPhase, TaskSummary};
 
 /// Asks a coordinator for the current round. This is a linearizable read.
 #[derive(Clone, Debug)]
@@ -70,6 +73,8 @@ pub struct GetRound {
 /// The state of the cluster, as a bank needs it.
 #[derive(Clone, Debug)]
 pub struct RoundInfo {
+    /// Whether the task is finished, and its last round has ended. Nobody has signed this.
+    pub is_task_finished: bool,
     /// The committee changes that the caller does not know yet.
     pub committee_changes: Vec<Endorsed<Committee>>,
     /// The round that is announced and not yet certified.

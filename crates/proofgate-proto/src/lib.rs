@@ -11,6 +11,7 @@ pub mod health;
 pub mod link_probe;
 pub mod operator;
 pub mod status;
+mod tasks;
 pub mod upload;
 pub mod weights;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proofgate_core::{
     AcceptanceBatch, Announcement, BankId, Certificate, Charter, Committee, CoordinatorId, Digest,
-    Endorsed, NodeRegistry, RoundSettings, Signed,
+    Endorsed, NodeRegistry, RoundSettings, Signed, TaskId,
     eviction::MemberState,
     signer::{Eviction, Report, Resolution, SealProgress, SignedSettlement},
     state::{
@@ -192,13 +192,19 @@ pub struct ReadTranscript {
 }
 
 /// Lets one coordinator seal no round after this one, while an eviction waits for that round to finish.
+/// As in [`Freeze`] and [`Resolve`], the last field selects the signer of a further task.
 #[derive(Clone, Debug)]
-pub struct LimitSeals(pub u64);
+pub struct LimitSeals(pub u64, pub Option<TaskId>);
 
 /// Starts an eviction on one coordinator: it stops signing and leaves Raft, and reports what it has signed.
 /// The transcript has the committees and the operators' chain. The approvals are absent if one admin suffices.
 #[derive(Clone, Debug)]
-pub struct Freeze(pub Signed<Eviction>, pub Transcript, pub Option<Approvals>);
+pub struct Freeze(
+    pub Signed<Eviction>,
+    pub Transcript,
+    pub Option<Approvals>,
+    pub Option<TaskId>,
+);
 
 /// Asks for a signature on all acceptances of a published round, with every committee change.
 #[derive(Clone, Debug)]
@@ -214,7 +220,7 @@ pub struct SignAnnouncement(
 
 /// Asks a frozen coordinator to sign what follows from the reports of all.
 #[derive(Clone, Debug)]
-pub struct Resolve(pub Resolution);
+pub struct Resolve(pub Resolution, pub Option<TaskId>);
 
 /// Ends an eviction on one coordinator: it founds a new Raft group on this state.
 #[derive(Clone, Debug)]

@@ -197,6 +197,9 @@ pub struct Alarm {
     pub message: String,
     /// The time since that occurrence.
     pub age_s: u32,
+    /// The name of the task that it concerns, unless that is the default one or the whole cluster.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task: Option<String>,
 }
 
 proofgate_core::include_conversions!("status");

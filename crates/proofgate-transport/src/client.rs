@@ -16,7 +16,7 @@ use futures::{
 use h2::{SendStream, client::ResponseFuture};
 use http::{HeaderMap, Request, Response, Uri, header};
 use parking_lot::{Mutex, RwLock};
-use proofgate_core::{Principal, Role};
+use proofgate_core::{Principal, Role, TaskId};
 use tokio::{runtime::Handle, sync::oneshot, time::Instant};
 use tonic::{Code, Status};
 
@@ -90,6 +90,8 @@ pub struct Client {
     dial_options: DialOptions,
     connections: Arc<Mutex<HashMap<Endpoint, SharedConnection>>>,
     traffic: Arc<Traffic>,
+    /// The further task that requests name.
+    task: Option<TaskId>,
     blocklist: Blocklist,
     relays: Option<Relays>,
     /// The runtime of a node's connections, so that one opened for a bank's request is not tied to the banks' runtime.
@@ -111,6 +113,7 @@ impl Client {
             dial_options: DialOptions::new(proxy_rule),
             connections: Arc::default(),
             traffic: Arc::default(),
+            task: None,
             blocklist: Blocklist::default(),
             relays: None,
         }
@@ -128,6 +131,14 @@ impl Client {
         self
     }
 
+    /// Returns a client with the same connections, whose requests name `task`. `None` is the default task.
+    pub fn to_task(&self, task: Option<TaskId>) -> Self {
+        Self {
+            task,
+            ..self.clone()
+        }
+    }
+
     /// Reaches coordinators through `relays` while the direct links to them are cut.
     pub fn with_relays(mut self, relays: &Relays) -> Self {
         self.relays = Some(relays.clone());
@@ -143,7 +154,7 @@ impl Client {
     ) -> Result<R::Response, Status> {
         let exchange = |connection: Arc<Connection>| async move {
             let start = Instant::now();
-            let (response, _) = send_request(&connection, endpoint, request, true)?;
+            let (response, _) = send_request(&connection, (endpoint, self.task), request, true)?;
             let response = read_response::<R>(endpoint, response.await, |_| {}).await?;
             let mut min_round_trip = connection.min_round_trip.lock();
             *min_round_trip = start.elapsed().min(*min_round_trip);
@@ -202,7 +213,8 @@ impl Client {
     ) -> Result<R::Response, Status> {
         let profile = self.get_profile();
         let exchange = |connection: Arc<Connection>| async move {
-            let (response, stream) = send_request(&connection, endpoint, request, false)?;
+            let (response, stream) =
+                send_request(&connection, (endpoint, self.task), request, false)?;
             let permit = connection.prefetch_permits.try_acquire();
             let prefetch_bytes = permit.as_ref().map_or(0, |_| profile.prefetch_bytes);
             let (start_sender, start_receiver) = oneshot::channel();
@@ -230,7 +242,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<(R::Response, Download), Status> {
         let exchange = |connection: Arc<Connection>| async move {
-            let (response, _) = send_request(&connection, endpoint, request, true)?;
+            let (response, _) = send_request(&connection, (endpoint, self.task), request, true)?;
             let reader = open_response(endpoint, response.await)?;
             Download::start::<R>(connection, endpoint, reader).await
         };
@@ -387,7 +399,7 @@ impl Client {
 
 fn send_request<R: Rpc>(
     connection: &Connection,
-    endpoint: &Endpoint,
+    (endpoint, task): (&Endpoint, Option<TaskId>),
     request: R,
     is_end_of_stream: bool,
 ) -> Result<(ResponseFuture, SendStream<Message>), Status> {
@@ -397,7 +409,11 @@ fn send_request<R: Rpc>(
         .authority(connection.authority.clone())
         .path_and_query(R::PATH);
     let headers = uri.build().and_then(|uri| {
-        Request::post(uri)
+        let builder = match task {
+            Some(task) => Request::post(uri).header(wire::TASK_HEADER, task.to_string()),
+            None => Request::post(uri),
+        };
+        builder
             .header(header::CONTENT_TYPE, wire::CONTENT_TYPE)
             .header(wire::PROTOCOL_VERSION_HEADER, wire::PROTOCOL_VERSION)
             .header(header::TE, "trailers")

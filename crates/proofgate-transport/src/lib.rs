@@ -49,7 +49,7 @@ pub use proxy::{Proxy, ProxyError};
 pub use recovery::ConnectionHandle;
 pub use relay::Relays;
 pub use responder::DownloadChunks;
-pub use router::Router;
+pub use router::{Router, TaskRouters};
 pub use server::{Authorizer, serve};
 pub use socket::{bind, is_bbr_available, raise_open_file_limit, tune_socket};
 pub use tonic::{Code, Status};

@@ -11,8 +11,8 @@ use futures::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, OptionFuture},
 };
-use parking_lot::Mutex;
-use proofgate_core::Role;
+use parking_lot::{Mutex, RwLock};
+use proofgate_core::{Role, TaskId};
 use tonic::Status;
 
 use crate::{
@@ -58,7 +58,8 @@ pub(crate) struct Route {
 /// that must complete belongs in a spawned task, which holds the [`RequestPermit`](crate::RequestPermit).
 #[derive(Default)]
 pub struct Router {
-    pub(crate) routes: HashMap<&'static str, Route>,
+    routes: HashMap<&'static str, Arc<Route>>,
+    tasks: TaskRouters,
     /// Why the procedures without a route are unavailable, if that is temporary.
     pub(crate) suspension: Option<&'static str>,
     hooks: Arc<Hooks>,
@@ -67,7 +68,42 @@ pub struct Router {
     pub(crate) handshake_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
 }
 
+/// The procedures that each task has for itself, with its own guard. Clones share them.
+#[derive(Clone, Default)]
+pub struct TaskRouters(Arc<RwLock<HashMap<Option<TaskId>, Router>>>);
+
+impl TaskRouters {
+    /// Serves the requests that name `task` with the routes of `router`. `None` is the default task.
+    pub fn insert(&self, task: Option<TaskId>, router: Router) {
+        self.0.write().insert(task, router);
+    }
+}
+
 impl Router {
+    /// Passes each request without a route here to the router of the task that it names.
+    pub fn route_tasks(mut self, tasks: &TaskRouters) -> Self {
+        self.tasks = tasks.clone();
+        self
+    }
+
+    /// Returns the route of `path`, or `None` if no task has it.
+    pub(crate) fn find_route(
+        &self,
+        path: &str,
+        task: Option<TaskId>,
+    ) -> Result<Option<Arc<Route>>, Status> {
+        if let Some(route) = self.routes.get(path) {
+            return Ok(Some(route.clone()));
+        }
+        match (self.tasks.0.read().get(&task), task) {
+            (Some(router), _) => Ok(router.routes.get(path).cloned()),
+            (None, Some(task)) => Err(Status::unavailable(format!(
+                "this node has no task {task:.8} yet"
+            ))),
+            (None, None) => Ok(None),
+        }
+    }
+
     /// Creates a router without procedures.
     pub fn new() -> Self {
         Self::default()
@@ -210,7 +246,7 @@ impl Router {
                 })
             }),
         };
-        let is_new = self.routes.insert(R::PATH, route).is_none();
+        let is_new = self.routes.insert(R::PATH, route.into()).is_none();
         assert!(is_new, "{} has two handlers", R::PATH);
         self
     }

@@ -352,12 +352,13 @@ impl Server {
         &self,
         session: &Session,
         request: &http::Request<h2::RecvStream>,
-    ) -> Result<(&Route, RequestPermit), Status> {
+    ) -> Result<(Arc<Route>, RequestPermit), Status> {
         let (role, path) = (session.peer.principal.role, request.uri().path());
         if matches!(role, Role::Bank | Role::Operator) {
             crate::wire::check_protocol_version(request.headers())?;
         }
-        let Some(route) = self.router.routes.get(path) else {
+        let task = crate::wire::parse_task(request.headers())?;
+        let Some(route) = self.router.find_route(path, task)? else {
             let server = self.identity.get_principal();
             return Err(match self.router.suspension {
                 Some(cause) => Status::unavailable(format!("{server} is suspended: {cause}")),

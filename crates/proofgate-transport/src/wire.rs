@@ -264,3 +264,18 @@ fn decode_payload<M: protobuf::Message + Convert<T>, T>(
     let payload = payload.ok_or_else(|| limit.describe_defect("missing"))?;
     M::decode_value(payload).map_err(|error| limit.describe_defect(format!("malformed: {error}")))
 }
+
+/// The header that names the task of a request, in hexadecimal. A request without it is for the default task.
+pub(crate) const TASK_HEADER: &str = "proofgate-task";
+
+/// Returns the task that `headers` name.
+pub(crate) fn parse_task(
+    headers: &http::HeaderMap,
+) -> Result<Option<proofgate_core::TaskId>, Status> {
+    let parse = |value: &http::HeaderValue| {
+        (value.to_str().ok().and_then(|text| text.parse().ok())).ok_or_else(|| {
+            Status::invalid_argument(format!("{TASK_HEADER} is not 64 hexadecimal digits"))
+        })
+    };
+    headers.get(TASK_HEADER).map(parse).transpose()
+}

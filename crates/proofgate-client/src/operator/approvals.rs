@@ -60,7 +60,7 @@ impl Operator {
             let (committees, lists) =
                 (self.0.get_committees(), self.call_all(ListProposals).await?);
             let restore = |list: &proofgate_proto::operator::ProposalList| {
-                ClusterState::restore(&self.0.0.consortium, &[&list.transcript])
+                ClusterState::restore_view(&self.0.0.consortium, &[&list.transcript])
             };
             let mut states = Vec::from_iter(lists.iter().map(restore));
             for state in &states {

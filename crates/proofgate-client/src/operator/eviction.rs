@@ -5,7 +5,7 @@ use std::{future::pending, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 pub use proofgate_core::eviction::EvictionOptions;
 use proofgate_core::{
-    Certificate, CoordinatorId, Member, Registration,
+    Certificate, CoordinatorId, Member, Registration, TaskId,
     eviction::{Driver, DriverKeys, Request, Response, Step},
     state::{Operation, SignedProposal},
     timeouts::EVICTION_POLL_INTERVAL,
@@ -101,6 +101,9 @@ impl Operator {
                             "the receipts and the audit data of round {round} are dropped"
                         );
                     }
+                    for error in driver.get_task_errors() {
+                        tracing::warn!("{error}");
+                    }
                     // Until an order follows, the same approvals could restart the cluster again.
                     if let Some(id) = proposal_id {
                         let closing = self.send_order(Operation::WithdrawApproval(id));
@@ -117,7 +120,8 @@ impl Operator {
                 }
                 Step::Wait(wake_time) => wake_time,
                 Step::Send(members, request) => {
-                    let send = |member| self.send_request(member, request.clone());
+                    let send =
+                        |member| self.send_request(member, driver.get_task(), request.clone());
                     (calls, failure) = (members.into_iter().map(send).collect(), None);
                     continue;
                 }
@@ -174,6 +178,7 @@ impl Operator {
     async fn send_request(
         &self,
         member: Member,
+        task: Option<TaskId>,
         request: Request,
     ) -> Result<(CoordinatorId, Response), Error> {
         let member = &member;
@@ -182,13 +187,13 @@ impl Operator {
                 Response::State((self.call_member(member, ReadTranscript { with_receipts })).await?)
             }
             Request::LimitSeals(round) => {
-                Response::Progress(self.call_member(member, LimitSeals(round)).await?)
+                Response::Progress(self.call_member(member, LimitSeals(round, task)).await?)
             }
             Request::Freeze(eviction, transcript, approvals) => Response::Report(
-                (self.call_member(member, Freeze(eviction, transcript, approvals))).await?,
+                (self.call_member(member, Freeze(eviction, transcript, approvals, task))).await?,
             ),
             Request::Resolve(resolution) => {
-                Response::Settlement(self.call_member(member, Resolve(resolution)).await?)
+                Response::Settlement(self.call_member(member, Resolve(resolution, task)).await?)
             }
             Request::SignReceipts(certificate, changes) => Response::Receipts(
                 (self.call_member(member, SignReceipts(certificate, changes))).await?,

@@ -299,6 +299,7 @@ impl Operator {
             unix_time_s: get_unix_time_s(),
             approvals: attempts.approvals.clone(),
             operation,
+            signed_operation: None,
         };
         attempts.signed.push(Arc::new(self.sign_statement(order)?));
         Ok(attempts.signed[attempts.signed.len() - 1].clone())

@@ -145,7 +145,7 @@ impl Operator {
                     ..Transcript::default()
                 };
                 let transcripts = Vec::from_iter(transcripts().chain([&known]));
-                let mut state = ClusterState::restore(&self.0.0.consortium, &transcripts);
+                let mut state = ClusterState::restore_view(&self.0.0.consortium, &transcripts);
                 state.certificates = certificates.clone();
                 let administration = Administration::from(&state);
                 ((state.operator_chain, administration), Some(error))

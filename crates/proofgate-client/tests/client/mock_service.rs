@@ -117,6 +117,7 @@ impl Service {
             unix_time_s: 0,
             approvals: None,
             operation,
+            signed_operation: None,
         };
         self.chain_head = order.compute_digest();
         let operator = Principal::new(Role::Operator, 1);
@@ -319,6 +320,7 @@ impl Service {
     pub fn get_round_info(&self, committee_version: u32) -> RoundInfo {
         let current = self.announcements.get(self.certificates.len()).cloned();
         RoundInfo {
+            is_task_finished: false,
             committee_changes: self
                 .committees
                 .get_changes_after(committee_version)

@@ -8,9 +8,9 @@ use itertools::Itertools;
 
 use super::{EvictionError, MemberState, Request, Response};
 use crate::{
-    AbortReason, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest,
-    Endorsed, Member, Principal, Signed, SigningError, Statement, encoding,
-    signer::{Eviction, Report, Resolution, SealProgress, Settlement, Tally},
+    AbortReason, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest, Member,
+    Principal, Signed, SigningError, Statement, TaskId, encoding,
+    signer::{Eviction, Report, SealProgress},
     state::{
         Approvals, ClusterState, Operation, OperationError, Order, ReceiptBatch, Restart,
         RestartOrder, SignedProposal, Transcript,
@@ -56,15 +56,15 @@ pub struct EvictionOptions {
 }
 
 /// The request whose responses the driver awaits.
-enum Phase {
+pub(super) enum Phase {
     Start,
     Survey,
     /// Holds the time at which a sealed round is given up.
     Finish(Duration),
     /// The pause before the next `LimitSeals` for this round.
     Pause(Duration, u64),
-    Freeze(Eviction),
-    Read(Eviction, Vec<Report>),
+    Freeze,
+    Read,
     Resolve,
     SignAnnouncement,
     SignReceipts(ReceiptBatch),
@@ -73,15 +73,15 @@ enum Phase {
 
 /// One attempt to evict a coordinator.
 pub struct Driver {
-    consortium: Consortium,
+    pub(super) consortium: Consortium,
     keys: DriverKeys,
     evicted: CoordinatorId,
     proposal: Option<SignedProposal>,
     /// The id of the last order that a majority has confirmed to this operator.
     confirmed_order: Option<Digest>,
-    options: EvictionOptions,
+    pub(super) options: EvictionOptions,
     /// The published rounds whose receipts or audit data the restart drops.
-    lost_rounds: Vec<u64>,
+    pub(super) lost_rounds: Vec<u64>,
     /// Whether the restart pauses the cluster, since it may lack a confirmed order.
     must_pause: bool,
     phase: Phase,
@@ -94,12 +94,20 @@ pub struct Driver {
     committee: Committee,
     epoch: u32,
     /// The transcripts of the members.
-    transcripts: Vec<Transcript>,
+    pub(super) transcripts: Vec<Transcript>,
     /// The statements that the operator knew, or that this attempt has had signed.
-    own: Transcript,
+    pub(super) own: Transcript,
     /// The state that follows from both.
-    state: ClusterState,
-    settled_certificate: Option<Certificate>,
+    pub(super) state: ClusterState,
+    pub(super) settled_certificate: Option<Certificate>,
+    /// The further task that the current request concerns.
+    pub(super) task: Option<TaskId>,
+    /// The signed eviction, and the orders with which a member verifies it.
+    pub(super) freeze: Option<(Signed<Eviction>, Transcript)>,
+    /// The reports of the frozen signers, by task.
+    pub(super) reports: BTreeMap<Option<TaskId>, Vec<Report>>,
+    /// Why further tasks have lost rounds or were not settled.
+    task_errors: Vec<EvictionError>,
 }
 
 impl Driver {
@@ -134,6 +142,10 @@ impl Driver {
             transcripts: Vec::new(),
             own,
             settled_certificate: None,
+            task: None,
+            freeze: None,
+            reports: BTreeMap::new(),
+            task_errors: Vec::new(),
         }
     }
 
@@ -153,6 +165,16 @@ impl Driver {
     /// Returns the published rounds whose receipts or audit data this attempt drops.
     pub fn get_lost_rounds(&self) -> &[u64] {
         &self.lost_rounds
+    }
+
+    /// Returns the further task that the request of the latest [`Step::Send`] concerns.
+    pub fn get_task(&self) -> Option<TaskId> {
+        self.task
+    }
+
+    /// Returns why further tasks have lost rounds, or may stall. The operator has accepted that.
+    pub fn get_task_errors(&self) -> &[EvictionError] {
+        &self.task_errors
     }
 
     /// Returns whether this attempt pauses the cluster, since it may lack a confirmed order.
@@ -181,6 +203,23 @@ impl Driver {
 
     /// Returns the next step at time `now`.
     pub fn advance(&mut self, now: Duration) -> Result<Step, EvictionError> {
+        let mut result = self.run_phase(now);
+        // No further task blocks an eviction for good.
+        while self.task.is_some()
+            && let Err(cause) = result
+        {
+            let error =
+                EvictionError::Task(self.get_task_state().get_task_name().into(), cause.into());
+            if !self.options.accepts_lost_rounds {
+                return Err(error);
+            }
+            self.task_errors.push(error);
+            result = self.settle_next_task();
+        }
+        result
+    }
+
+    fn run_phase(&mut self, now: Duration) -> Result<Step, EvictionError> {
         let has_new_committee = *self.state.committees.get_latest() != self.committee;
         match self.phase {
             Phase::Start => return Ok(self.start_survey()),
@@ -201,17 +240,15 @@ impl Driver {
             Phase::Pause(end_time, round) => {
                 Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(round)))
             }
-            Phase::Freeze(eviction) => {
+            Phase::Freeze => {
                 let reports = self.select_responses(|response| match response {
                     Response::Report(report) => Some(report.clone()),
                     _ => None,
                 });
-                let request = Request::ReadTranscript {
-                    with_receipts: true,
-                };
-                Ok(self.send(Phase::Read(eviction, reports), request))
+                self.reports.insert(self.task, reports);
+                Ok(self.freeze_next_task())
             }
-            Phase::Read(eviction, reports) => self.resolve_round(eviction, reports),
+            Phase::Read => self.complete_read(),
             Phase::Resolve => self
                 .record_settlement()
                 .and_then(|()| self.complete_announcement()),
@@ -223,6 +260,13 @@ impl Driver {
 
     /// Returns whether the phase has its responses. A member that has not answered is not asked again.
     fn collect_responses(&mut self, now: Duration) -> bool {
+        if self.task.is_some() {
+            // A member may lack the records of this task, and still be needed for the others.
+            let wake_time = *self
+                .wake_time
+                .get_or_insert(now + 2 * EVICTION_ABSENCE_TIMEOUT);
+            return now >= wake_time || self.responses.len() >= self.list_targets().len();
+        }
         let is_active = |member: &&Member| !self.state.roster.is_revoked(member.id.into());
         let (answered, silent): (Vec<_>, Vec<_>) = (self.asked.iter().filter(is_active).cloned())
             .partition(|member| self.responses.contains_key(&member.id));
@@ -238,6 +282,7 @@ impl Driver {
     }
 
     fn start_survey(&mut self) -> Step {
+        self.reports.clear();
         self.own.committee_changes = self.state.committees.get_changes_after(0).to_vec();
         self.transcripts.clear();
         self.restore_state();
@@ -292,7 +337,8 @@ impl Driver {
         if is_interrupted {
             return self.freeze_signers();
         }
-        let model_length = self.state.model.map_or(0, |(state, _)| state.model.length);
+        let models = self.state.list_tasks().filter_map(|task| task.model);
+        let model_length = models.map(|(state, _)| state.model.length).sum();
         let end_time = now + compute_finish_timeout(model_length);
         Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(0)))
     }
@@ -346,7 +392,10 @@ impl Driver {
         let is_ended = ended_count >= self.committee.get_majority()
             || get_maximum(|progress| progress.certified_round) >= Some(round);
         if is_ended || now >= end_time {
-            return self.freeze_signers();
+            return match self.select_next_task() {
+                true => Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(0))),
+                false => self.freeze_signers(),
+            };
         }
         self.phase = Phase::Pause(end_time, round);
         self.wake_time = Some(now + EVICTION_POLL_INTERVAL);
@@ -369,188 +418,57 @@ impl Driver {
             orders: self.state.operator_chain.get_orders().to_vec(),
             ..Transcript::default()
         };
-        let request = Request::Freeze(
-            self.sign(eviction.clone())?,
-            transcript,
-            self.get_approvals(),
-        );
-        Ok(self.send(Phase::Freeze(eviction), request))
+        let eviction = self.sign(eviction)?;
+        self.freeze = Some((eviction.clone(), transcript.clone()));
+        Ok(self.send(
+            Phase::Freeze,
+            Request::Freeze(eviction, transcript, self.get_approvals()),
+        ))
     }
 
-    fn resolve_round(
-        &mut self,
-        eviction: Eviction,
-        reports: Vec<Report>,
-    ) -> Result<Step, EvictionError> {
+    /// Freezes the signers of the next task that has no reports. Once all have, it reads what the members hold.
+    fn freeze_next_task(&mut self) -> Step {
+        self.task = (self.state.tasks.keys().copied())
+            .find(|&task| !self.reports.contains_key(&Some(task)));
+        match self.freeze.clone().filter(|_| self.task.is_some()) {
+            Some((eviction, transcript)) => self.send(
+                Phase::Freeze,
+                Request::Freeze(eviction, transcript, self.get_approvals()),
+            ),
+            None => self.send(
+                Phase::Read,
+                Request::ReadTranscript {
+                    with_receipts: true,
+                },
+            ),
+        }
+    }
+
+    /// Starts the settlement of the default task, unless the responses show what the survey has not.
+    fn complete_read(&mut self) -> Result<Step, EvictionError> {
         self.restore_responses();
-        let has_revoked_reporter =
-            (reports.iter()).any(|it| self.state.roster.is_revoked(it.record.signer));
+        let has_revoked_reporter = (self.reports.values().flatten())
+            .any(|it| self.state.roster.is_revoked(it.record.signer));
         if *self.state.committees.get_latest() != self.committee || has_revoked_reporter {
             return Ok(self.start_survey());
         }
-        let mut resolution = Resolution {
-            eviction,
-            reports,
-            committee_changes: self.own.committee_changes.clone(),
-            previous: None,
-            initial_model: None,
-            orders: self.state.operator_chain.get_orders().to_vec(),
-            announcements: Vec::new(),
-        };
-        let round = resolution.get_round();
-        resolution.previous = self.state.get_certificate(round - 1).cloned();
-        let announcements = self.transcripts.iter().flat_map(|it| &it.announcements);
-        let announcements = announcements.filter(|signed| signed.statement.round == round);
-        resolution.announcements = announcements.cloned().collect();
-        let absent = self.list_absent();
-        if round > 1 && resolution.previous.is_none() {
-            return Err(EvictionError::MissingCertificates {
-                round: round - 1,
-                absent,
-            });
+        if (self.state.tasks.keys()).any(|&task| !self.reports.contains_key(&Some(task))) {
+            return Ok(self.freeze_next_task());
         }
+        let (resolution, absent) = (self.create_resolution()?, self.list_absent());
         // The evicted coordinator and each absent member may have confirmed any order.
         let transcripts = Vec::from_iter(&self.transcripts);
         if !absent.is_empty() && self.state.may_lack_order(&transcripts, absent.len() + 1) {
             return Err(EvictionError::ForkedOrders { absent });
         }
         self.must_pause = self.check_order_witnesses()?;
-        (resolution.decide(&self.consortium))
-            .map_err(|denial| EvictionError::Unresolved { denial, absent })?;
-        Ok(self.send(Phase::Resolve, Request::Resolve(resolution)))
+        self.resolve_round(resolution)
     }
 
-    fn record_settlement(&mut self) -> Result<(), EvictionError> {
-        let settlements = self.select_responses(|response| match response {
-            Response::Settlement(settlement) => Some(settlement.clone()),
-            _ => None,
-        });
-        let (mut certificates, mut successors) = (Vec::new(), Vec::new());
-        for settlement in settlements {
-            match settlement {
-                Settlement::Nothing => {}
-                Settlement::Certificate(signed) => certificates.push(signed),
-                Settlement::Successor(signed) => successors.push(signed),
-            }
-        }
-        if !certificates.is_empty() {
-            let certificate = collect_majority(&self.committee, certificates);
-            let certificate = certificate.ok_or(EvictionError::NoSettlement)?;
-            self.settled_certificate = Some(certificate.statement.clone());
-            self.own.certificates.push(certificate.into());
-        }
-        if !successors.is_empty() {
-            let successor = collect_majority(&self.committee, successors);
-            (self.own.committee_changes).push(successor.ok_or(EvictionError::NoSettlement)?);
-        }
-        Ok(())
-    }
-
-    /// Asks for signatures on the announcement of the last round, if that has ended before any log held a majority.
-    fn complete_announcement(&mut self) -> Result<Step, EvictionError> {
-        self.restore_state();
-        let held = self.transcripts.iter().flat_map(|it| &it.announcements);
-        let request = self.state.certificates.last().and_then(|certificate| {
-            let named =
-                Vec::from_iter(held.filter(|it| certificate.statement.is_end_of(&it.statement)));
-            let announcement = &named.first()?.statement;
-            let is_signed = |it: &&Arc<_>| self.state.committees.verify_announcement(it).is_ok();
-            // Signatures on an announcement from another fork of the orders would select that fork.
-            let is_on_chain = (announcement.operator_chain)
-                .is_none_or(|head| self.state.operator_chain.has_head(head));
-            let changes = self.own.committee_changes.clone();
-            (is_on_chain && !named.iter().any(is_signed)).then(|| {
-                Request::SignAnnouncement(announcement.clone().into(), certificate.clone(), changes)
-            })
-        });
-        match request {
-            Some(request) => Ok(self.send(Phase::SignAnnouncement, request)),
-            None => self.complete_receipts(0),
-        }
-    }
-
-    fn record_announcement(&mut self) -> Result<Step, EvictionError> {
-        let signatures = self.select_responses(|response| match response {
-            Response::Announcement(signed) => signed.clone(),
-            _ => None,
-        });
-        let committee = (self.state.committees).get_for_round(self.state.certificates.len() as u64);
-        (self.own.announcements).extend(collect_majority(committee, signatures).map(Arc::new));
-        self.complete_receipts(0)
-    }
-
-    /// Asks for the receipts of the next published round after `last_round` that lacks any.
-    fn complete_receipts(&mut self, last_round: u64) -> Result<Step, EvictionError> {
-        self.restore_state();
-        let batches = self.transcripts.iter().flat_map(|it| &it.batches);
-        let needed = batches.filter_map(|batch| {
-            let round = batch.endorsed.statement.round;
-            let certificate = self.state.get_certificate(round)?;
-            let is_needed = round > last_round
-                && self.state.get_round(round).is_err()
-                && certificate.statement.to_acceptance_batch()? == batch.endorsed.statement;
-            is_needed.then_some((round, batch, certificate))
-        });
-        let Some((_, batch, certificate)) = needed.min_by_key(|&(round, ..)| round) else {
-            self.lost_rounds = self.find_lost_rounds();
-            if !self.lost_rounds.is_empty() && !self.options.accepts_lost_rounds {
-                let (rounds, absent) = (self.lost_rounds.clone(), self.list_absent());
-                return Err(EvictionError::LostRounds { rounds, absent });
-            }
-            return self.install_restart();
-        };
-        let request =
-            Request::SignReceipts(certificate.clone(), self.own.committee_changes.clone());
-        Ok(self.send(Phase::SignReceipts(batch.clone()), request))
-    }
-
-    /// Lists the published rounds whose receipts or announcement the restart would drop before they expire.
-    ///
-    /// The certificates are complete, since a majority has reported its signers' records. A log that has opened a
-    /// later round has had all of an earlier one, so whatever it lacks of that had expired.
-    fn find_lost_rounds(&self) -> Vec<u64> {
-        let state = &self.state;
-        let transcripts = || self.transcripts.iter().chain([&self.own]);
-        // What comes from a signer's record has no signatures.
-        let logged = self.transcripts.iter().flat_map(|it| &it.announcements);
-        let logged = logged.filter(|it| !it.signatures.is_empty());
-        let logged_round = logged.map(|it| it.statement.round).max();
-        let has_receipts = |round| {
-            (transcripts().flat_map(|it| &it.batches)).any(|it| {
-                it.endorsed.statement.round == round && !it.endorsed.signatures.is_empty()
-            })
-        };
-        let has_announcement = |round| {
-            (transcripts().flat_map(|it| &it.announcements))
-                .any(|it| it.statement.round == round && state.is_certified_announcement(it))
-        };
-        let last_expired_round =
-            (state.certificates.len() as u64).saturating_sub(state.settings.retained_rounds.into());
-        let published = (state.certificates.iter().map(|signed| &signed.statement))
-            .filter(|certificate| certificate.get_publication().is_some());
-        (published.map(|certificate| certificate.round))
-            .filter(|&round| match round > last_expired_round {
-                true => {
-                    state.get_round(round).is_err()
-                        && (Some(round) >= logged_round || has_receipts(round))
-                }
-                false => Some(round) >= logged_round && !has_announcement(round),
-            })
-            .collect()
-    }
-
-    fn record_receipts(
-        &mut self,
-        ReceiptBatch { endorsed, headers }: ReceiptBatch,
-    ) -> Result<Step, EvictionError> {
-        let round = endorsed.statement.round;
-        let signatures = self.select_responses(|response| match response {
-            Response::Receipts(signed) => Some(signed.clone()),
-            _ => None,
-        });
-        let signed = collect_majority(self.state.committees.get_for_round(round), signatures);
-        (self.own.batches).extend(signed.map(|endorsed| ReceiptBatch { endorsed, headers }));
-        self.complete_receipts(round)
+    /// Makes the task after the current one current, and returns whether there is one. The default task is the first.
+    pub(super) fn select_next_task(&mut self) -> bool {
+        self.task = (self.state.tasks.keys().copied()).find(|&task| Some(task) > self.task);
+        self.task.is_some()
     }
 
     /// Returns the chain with the orders of this eviction, `eviction_count` of which evict. Fails unless each is authorized.
@@ -561,7 +479,10 @@ impl Driver {
             None => Vec::from_iter(self.state.find_missing_registration(&self.consortium)),
         };
         operations.retain(|operation| matches!(operation, Operation::Register(_)));
-        operations.extend(self.must_pause.then_some(Operation::Pause));
+        let paused = (self.state.list_tasks())
+            .filter(|task| self.must_pause && !task.operator_chain.is_task_finished());
+        operations
+            .extend(paused.map(|task| Operation::Pause.to_task(task.operator_chain.find_task())));
         operations.extend((0..eviction_count).map(|_| Operation::Evict(self.evicted)));
         for (index, operation) in operations.into_iter().enumerate() {
             let order = self.sign(Order {
@@ -569,8 +490,10 @@ impl Driver {
                 id: Digest::compute(&encoding::encode(&(self.keys.nonce, index))),
                 previous: chain.get_head(),
                 unix_time_s: self.keys.unix_time_s,
-                approvals: (self.get_approvals()).filter(|_| operation != Operation::Pause),
+                approvals: (self.get_approvals())
+                    .filter(|_| *operation.split_task().1 != Operation::Pause),
                 operation,
+                signed_operation: None,
             })?;
             (self.state.get_authority().with_chain(&chain))
                 .check_order(&order)
@@ -585,7 +508,7 @@ impl Driver {
     }
 
     /// Appends one order per epoch up to this attempt's, and signs the state that follows.
-    fn install_restart(&mut self) -> Result<Step, EvictionError> {
+    pub(super) fn install_restart(&mut self) -> Result<Step, EvictionError> {
         self.own.orders = self.append_orders(self.epoch.saturating_sub(self.state.get_epoch()))?;
         self.restore_state();
         let voters = self.list_remaining().map(|member| member.id).collect();
@@ -606,12 +529,15 @@ impl Driver {
         })
     }
 
-    fn list_absent(&self) -> Vec<CoordinatorId> {
+    pub(super) fn list_absent(&self) -> Vec<CoordinatorId> {
         let absent = self.list_remaining().filter(|it| !self.asked.contains(it));
         absent.map(|member| member.id).collect()
     }
 
-    fn select_responses<'a, T>(&'a self, select: impl Fn(&'a Response) -> Option<T>) -> Vec<T> {
+    pub(super) fn select_responses<'a, T>(
+        &'a self,
+        select: impl Fn(&'a Response) -> Option<T>,
+    ) -> Vec<T> {
         self.responses.values().filter_map(select).collect()
     }
 
@@ -620,15 +546,28 @@ impl Driver {
         self.restore_state();
     }
 
-    fn restore_state(&mut self) {
+    pub(super) fn restore_state(&mut self) {
         let transcripts = Vec::from_iter(self.transcripts.iter().chain([&self.own]));
         self.state = ClusterState::restore(&self.consortium, &transcripts);
     }
 
-    fn send(&mut self, phase: Phase, request: Request) -> Step {
+    pub(super) fn send(&mut self, phase: Phase, request: Request) -> Step {
         (self.phase, self.wake_time) = (phase, None);
         self.responses.clear();
-        Step::Send(self.asked.clone(), request)
+        Step::Send(self.list_targets(), request)
+    }
+
+    /// Lists the members to which the current request goes. Only those with a seat in a task settle it.
+    fn list_targets(&self) -> Vec<Member> {
+        let committee = self.get_task_state().committees.get_latest();
+        let is_for_all =
+            self.task.is_none() || matches!(self.phase, Phase::Finish(_) | Phase::Freeze);
+        (self
+            .asked
+            .iter()
+            .filter(|member| is_for_all || committee.find_member(member.id).is_some()))
+        .cloned()
+        .collect()
     }
 
     fn sign<T: Statement>(&self, statement: T) -> Result<Signed<T>, SigningError> {
@@ -651,12 +590,4 @@ fn select_state(response: &Response) -> Option<&MemberState> {
         Response::State(state) => Some(state),
         _ => None,
     }
-}
-
-fn collect_majority<T: Statement + Clone>(
-    committee: &Committee,
-    signatures: Vec<Signed<T>>,
-) -> Option<Endorsed<T>> {
-    let mut tally = Tally::default();
-    (signatures.into_iter()).find_map(|signed| tally.add(committee, signed).ok()?)
 }

@@ -70,6 +70,10 @@ pub enum EvictionError {
     },
     #[error("no majority signed the same end of the round")]
     NoSettlement,
+    #[error(
+        "task {0}: {1}. To evict all the same, pass --accept-lost-rounds; that task may then stall, and the others go on"
+    )]
+    Task(String, Box<Self>),
 }
 
 fn describe_members(ids: &[CoordinatorId]) -> String {

@@ -95,7 +95,7 @@ impl Responder<'_> {
         transcript: &Transcript,
         approvals: Option<&Approvals>,
     ) -> Result<bool, Violation> {
-        let ordered = ClusterState::restore(self.consortium, &[transcript]);
+        let ordered = ClusterState::restore_view(self.consortium, &[transcript]);
         ordered.operator_chain.verify(eviction)?;
         let (signer, domain) = (eviction.signer, Eviction::DOMAIN);
         if self.is_revoked(signer) || ordered.operator_chain.get_head() != eviction.statement.order

@@ -13,6 +13,8 @@ use crate::{
 };
 
 type IndexRange = std::ops::Range<usize>;
+type TaskState = ClusterState;
+type TaskTranscript = Transcript;
 
 crate::include_conversions!("common");
 crate::include_conversions!("command");

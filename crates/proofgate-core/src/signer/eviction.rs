@@ -43,6 +43,23 @@ pub struct Eviction {
     pub reason: AbortReason,
 }
 
+impl Eviction {
+    /// Returns what the signers of `task` freeze for, where `None` is the default task. No report on one task is then valid for another.
+    pub fn to_task(&self, task: Option<crate::TaskId>) -> Self {
+        let bind_order = |task| {
+            Digest::compute(&encoding::encode(&(
+                "proofgate/task-eviction/v1",
+                self.order,
+                task,
+            )))
+        };
+        Self {
+            order: task.map_or(self.order, bind_order),
+            ..self.clone()
+        }
+    }
+}
+
 impl Statement for Eviction {
     const DOMAIN: &'static str = "proofgate/eviction/v1";
 }

@@ -138,6 +138,9 @@ impl Signer {
             let extended = self.committees.extend(change.clone());
             extended.map_err(|_| Rule::SignedPredecessor)?;
         }
+        if self.committees.lacks_inherited_change() {
+            return Err(Denial::NotReady);
+        }
         let (rules, signed_state) = (self.rules, &mut self.record.signed_state);
         let predecessor = state.certificates.last();
         let number = predecessor.map_or(1, |last| last.statement.round.saturating_add(1));

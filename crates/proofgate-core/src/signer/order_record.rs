@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Denial, signer_state::Signer};
 use crate::{
-    Announcement, CommitteeChain, Consortium, Role, Signed,
+    Announcement, CommitteeChain, Consortium, Role, Signed, TaskId,
     state::{ClusterState, Exclusions, Operation, OperatorChain, Order, OrderedState},
 };
 
@@ -23,6 +23,13 @@ impl OrderRecord {
     /// Returns the orders, oldest first.
     pub fn get_orders(&self) -> &[Arc<Signed<Order>>] {
         &self.orders
+    }
+
+    /// Lists the tasks that the orders create.
+    pub fn list_tasks(&self) -> impl Iterator<Item = TaskId> {
+        self.orders
+            .iter()
+            .filter_map(|order| Some(order.statement.find_created_task()?.id))
     }
 
     /// Returns whether `chain` has every recorded order, or is from a later eviction, which has chosen among the forks.

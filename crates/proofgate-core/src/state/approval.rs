@@ -9,7 +9,7 @@ use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
 use super::{Operation, OperatorChain, Order};
-use crate::{Digest, Principal, Signed, Statement};
+use crate::{Digest, Principal, Signed, Statement, encoding};
 
 /// How long a new proposal can be applied.
 pub const PROPOSAL_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
@@ -36,6 +36,13 @@ impl Statement for Proposal {
 
 impl Statement for Operation {
     const DOMAIN: &'static str = "proofgate/operation/v1";
+
+    fn compute_digest(&self) -> Digest {
+        Digest::compute(&encoding::encode(&(
+            Self::DOMAIN,
+            self.seal().as_ref().unwrap_or(self),
+        )))
+    }
 }
 
 /// A proposal with the admins' signatures. The order of each of its steps carries it.
@@ -138,7 +145,10 @@ impl OperatorChain {
             .skip_while(|it| {
                 !(it.is_step_of(proposal) && matches!(it.operation, Operation::Evict(_)))
             })
-            .any(|it| !it.is_step_of(proposal) && it.operation != Operation::Pause)
+            .any(|it| {
+                !it.is_step_of(proposal)
+                    && *it.get_signed_operation().split_task().1 != Operation::Pause
+            })
     }
 }
 
@@ -147,8 +157,14 @@ impl Operation {
     pub(super) fn overwrites(&self, other: &Self) -> bool {
         use Operation::*;
         match (self, other) {
-            (Enroll(_) | Revoke(_) | RevokeKeys(_) | RevokeNonMember(_) | Evict(_), _) => false,
+            (
+                Enroll(_) | Revoke(_) | RevokeNonMember(_) | RevokeKeys(_) | Evict(_) | Sealed(_),
+                _,
+            ) => false,
             (Promote(promotion), Promote(other)) => promotion.tag == other.tag,
+            (ForTask(own), ForTask(other)) => {
+                own.task == other.task && own.operation.overwrites(&other.operation)
+            }
             (RotateKey(bank, _), RotateKey(other, _)) => bank == other,
             (SetOperator(operator, _), SetOperator(other, _)) => operator.id == other.id,
             (Drain(node) | Undrain(node), Drain(other) | Undrain(other)) => node == other,

@@ -141,6 +141,13 @@ impl<'a> Authority<'a> {
             | AddOperator(_)
             | SetOperator(..)
             | SetApprovalThreshold(_) => Requirement::Admins,
+            CreateTask | FinishTask => Requirement::Admins,
+            ForTask(scoped) if scoped.operation.is_for_one_task() => {
+                self.get_requirement(&scoped.operation)
+            }
+            ForTask(_) => Requirement::Admins,
+            // It has no effect on the reader's task. The members of its own task check the operation itself.
+            Sealed(_) => Requirement::Operator,
             Upgrade(_) => Requirement::Charter,
         }
     }
@@ -197,7 +204,11 @@ impl<'a> Authority<'a> {
     /// Checks that `order`, whose signature is valid, may follow the chain.
     pub fn check_order(&self, order: &Signed<Order>) -> Result<(), AuthorityError> {
         let (signer, statement) = (order.signer, &order.statement);
-        self.check_operation(signer, &statement.operation, statement.approvals.as_ref())?;
+        self.check_operation(
+            signer,
+            statement.get_signed_operation(),
+            statement.approvals.as_ref(),
+        )?;
         match &statement.approvals {
             Some(approvals) => approvals.check_expiry(statement.unix_time_s),
             None if self.chain.get_approval_threshold() == 1 => Ok(()),
@@ -412,8 +423,9 @@ impl<'a> Authority<'a> {
         let approved = Vec::from_iter(self.chain.list_approved_orders());
         let later = (approved.get(proposal.approved_order_count as usize..))
             .ok_or(AuthorityError::MissingApprovedOrder)?;
-        let is_overwritten =
-            |order: &&Order| !order.is_step_of(proposal) && operation.overwrites(&order.operation);
+        let is_overwritten = |order: &&Order| {
+            !order.is_step_of(proposal) && operation.overwrites(order.get_signed_operation())
+        };
         match later.iter().any(is_overwritten) {
             true => Err(AuthorityError::Superseded),
             false => Ok(()),

@@ -12,10 +12,13 @@ use super::{
 };
 use crate::{
     Announcement, Certificate, Committee, CommitteeChain, CoordinatorId, Endorsed, Member,
-    ModelState, NodeRegistry, RoundSettings, Signed, signer::SubsetKey,
+    ModelState, NodeRegistry, RoundSettings, Signed, TaskId, signer::SubsetKey,
 };
 
-/// The whole replicated state. Only log entries change it.
+/// The whole replicated state, which is also that of the default task. Only log entries change it.
+///
+/// Each further task is another value of this type, in `tasks`. It has the cluster's nodes and orders, and no
+/// `operations` or `tasks` of its own.
 #[derive(Clone, Debug, PartialEq)]
 pub struct ClusterState {
     /// The committees, past and present.
@@ -50,4 +53,6 @@ pub struct ClusterState {
     pub certificates: Vec<Arc<Endorsed<Certificate>>>,
     /// Every operator action.
     pub operations: Vec<Arc<OperationRecord>>,
+    /// The further tasks.
+    pub tasks: BTreeMap<TaskId, ClusterState>,
 }

@@ -1,6 +1,6 @@
 //! Checks the signatures that a command carries. Raft orders commands, and vouches for none.
 
-use super::{ClusterState, Command, RoundCommand};
+use super::{ClusterState, Command, Operation, RoundCommand};
 use crate::{
     BankId, BankSigned, Commitment, Statement, Violation, decision::MAX_STATEMENT_BYTES,
     encoding::check_size,
@@ -13,7 +13,10 @@ impl ClusterState {
         command.check_size()?;
         match command {
             Command::Operate(order) | Command::OperateV2(order) | Command::OperateV3(order)
-                if matches!(order.statement.operation, super::Operation::Evict(_)) =>
+                if matches!(
+                    order.statement.operation,
+                    Operation::Evict(_) | Operation::Sealed(_)
+                ) || !self.is_default_task() =>
             {
                 let (signer, domain) = (order.signer, super::Order::DOMAIN);
                 Err(Violation::WrongContext { signer, domain })
@@ -59,6 +62,9 @@ impl ClusterState {
             {
                 let verified = self.committees.verify_certificate(certificate);
                 verified.map_err(|_| Violation::UnsignedCertificate(*number))
+            }
+            Command::ReportReady(_) | Command::WithdrawReadiness(_) if !self.is_default_task() => {
+                Err(Violation::ReservedCommand)
             }
             Command::ReportReady(report) => self.registry.verify(report).map(drop),
             Command::ReportBodies(reports) => self.registry.verify(reports).map(drop),

@@ -62,6 +62,8 @@ mod state_check;
 mod state_error;
 mod subject;
 mod succession;
+mod task_orders;
+mod tasks;
 mod transcript;
 mod upgrade;
 mod verdicts;
@@ -103,6 +105,8 @@ pub use round_orders::{OrdersError, RoundOrders};
 pub use sizes::derive_prior_training;
 pub use state_error::StateError;
 pub use subject::{AbortStep, Subject, Vote};
+pub(crate) use task_orders::has_sealed_order;
+pub use task_orders::{SealedOperation, TaskOperation};
 pub use transcript::{ReceiptBatch, Transcript};
 pub use upgrade::Upgrade;
 
@@ -133,6 +137,7 @@ impl ClusterState {
             retained_announcements: Vec::new(),
             certificates: Vec::new(),
             operations: Vec::new(),
+            tasks: BTreeMap::new(),
         }
     }
 
@@ -151,6 +156,7 @@ impl ClusterState {
         if let Err(violation) = self.check_command(&command) {
             return changes.violations.push(violation);
         }
+        let position = self.get_shared_position();
         match command {
             Command::Operate(order) => self.apply_order(order, OrderRules::V1, changes),
             Command::OperateV2(order) => self.apply_order(order, OrderRules::V2, changes),
@@ -194,6 +200,14 @@ impl ClusterState {
                 }
             }
         }
+        self.advance(changes);
+        if self.get_shared_position() != position {
+            self.advance_tasks(changes);
+        }
+    }
+
+    /// Makes the transitions that need no command.
+    fn advance(&mut self, changes: &mut Changes) {
         if let Some(round) = &mut self.round {
             round.enforce_min_participants(changes);
         }
@@ -209,11 +223,12 @@ impl ClusterState {
         if let Some(round) = &mut self.round {
             round.begin_term();
         }
+        self.tasks.values_mut().for_each(Self::begin_term);
     }
 
     /// Returns the task whose rounds this state holds.
     pub fn get_task(&self) -> TaskId {
-        TaskId::from_cluster_id(self.committees.get_latest().cluster_id)
+        self.committees.get_task()
     }
 
     /// Returns the number of the next round to open.

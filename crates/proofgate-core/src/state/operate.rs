@@ -10,7 +10,7 @@ use super::{
     changes::Changes,
     cluster_state::ClusterState,
     operation::{MAX_REASON_BYTES, Operation},
-    order::{OperationRecord, Order, get_settings},
+    order::{OperationRecord, Order},
     order_effects::OrderedValues,
     registration::check_new_key,
 };
@@ -35,18 +35,41 @@ impl ClusterState {
         rules: OrderRules,
         changes: &mut Changes,
     ) {
-        let (statement, first_round) = (&order.statement, self.get_next_round_number());
+        let statement = &order.statement;
         if statement.previous != self.operator_chain.head
             || self.find_operation(statement.id).is_some()
         {
             return;
         }
-        let result = self.check_order(&order, rules);
+        let result = (self.get_authority().check_order(&order))
+            .map_err(OperationError::from)
+            .and_then(|()| self.check_operation(&statement.operation, rules));
         let error = result.as_ref().err().map(ToString::to_string);
         (self.operations).push(OperationRecord::new(&order, error).into());
         if result.is_err() {
             return;
         }
+        if let (Some(task), Operation::CreateTask) = statement.operation.split_task() {
+            self.tasks.insert(task.id, self.create_task(task.id));
+        }
+        for task in self.tasks.values_mut() {
+            task.apply_checked_order(
+                order.clone().to_view(task.operator_chain.task),
+                rules,
+                changes,
+            );
+        }
+        self.update_succession(&statement.operation);
+        self.apply_checked_order(order, rules, changes);
+    }
+
+    fn apply_checked_order(
+        &mut self,
+        order: Arc<Signed<Order>>,
+        rules: OrderRules,
+        changes: &mut Changes,
+    ) {
+        let first_round = self.get_next_round_number();
         let values = OrderedValues {
             chain: &self.operator_chain,
             roster: Arc::make_mut(&mut self.roster),
@@ -55,18 +78,20 @@ impl ClusterState {
             model: &mut self.model,
             round_limit: &mut self.round_limit,
         };
-        values.apply_operation(&statement.operation, first_round);
-        self.update_succession(&statement.operation);
+        values.apply_operation(&order.statement.operation, first_round);
         if let Some(round) = &mut self.round {
             round.apply_order(&order, rules, changes);
         }
         self.operator_chain.push(order);
     }
 
-    fn check_order(&self, order: &Signed<Order>, rules: OrderRules) -> Result<(), OperationError> {
-        self.get_authority().check_order(order)?;
+    pub(super) fn check_operation(
+        &self,
+        operation: &Operation,
+        rules: OrderRules,
+    ) -> Result<(), OperationError> {
         if rules < OrderRules::V3
-            && let Some(settings) = get_settings(order)
+            && let Some(settings) = operation.find_settings()
             && let version @ 4.. = settings.training.get_version()
         {
             let error = proofgate_model::SettingsError::OutOfRange {
@@ -77,7 +102,11 @@ impl ClusterState {
             return Err(error.into());
         }
         let require = |holds: bool, error| holds.then_some(()).ok_or(error);
-        match order.statement.operation {
+        match *operation {
+            Operation::ForTask(ref scoped) => self.check_task_operation(scoped, rules),
+            Operation::CreateTask | Operation::FinishTask => {
+                require(!self.is_default_task(), OperationError::DefaultTask)
+            }
             Operation::LoadModel { state, dimension } => {
                 let is_first = self.get_next_round_number() == 1;
                 require(is_first, OperationError::ModelAfterFirstRound)?;
@@ -130,11 +159,13 @@ impl ClusterState {
             Operation::Register(ref nodes) => self.check_registrations(nodes),
             Operation::AddOperator(operator) => self.check_new_operator(operator),
             Operation::SetOperator(..) | Operation::SetApprovalThreshold(_) => {
-                self.check_key_operation(&order.statement.operation)
+                self.check_key_operation(operation)
             }
             Operation::Upgrade(ref upgrade) => self.check_upgrade(upgrade),
             #[expect(clippy::unreachable, reason = "`apply` calls `check_command` first")]
-            Operation::Evict(_) => unreachable!("check_command refuses an eviction"),
+            Operation::Evict(_) | Operation::Sealed(_) => {
+                unreachable!("check_command refuses an eviction and a sealed order")
+            }
             Operation::SetSizes(ref sizes) => {
                 sizes.iter().try_for_each(|sizes| self.check_sizes(sizes))?;
                 self.check_capacity(&self.settings, self.model, &self.roster, sizes.as_ref())
@@ -348,14 +379,29 @@ impl ClusterState {
 
     /// Lists the operator actions. An abort is logged before the signers vote, and has an error here if they dismissed it.
     pub fn list_operation_records(&self) -> Vec<Arc<OperationRecord>> {
-        let orders = self.operator_chain.get_orders().iter();
+        self.list_task_records(self)
+    }
+
+    /// Lists those of the operator actions that `task` sees: all for the default task, and for a further one its own
+    /// and those on the whole cluster.
+    pub fn list_task_records(&self, task: &Self) -> Vec<Arc<OperationRecord>> {
+        let orders = self.list_tasks().flat_map(|task| {
+            task.operator_chain
+                .get_orders()
+                .iter()
+                .map(move |order| (task, order))
+        });
         let dismissed =
-            BTreeMap::from_iter(orders.filter_map(|order| match order.statement.operation {
-                Operation::Abort { round, .. } if self.find_abort_result(round) == Some(false) => {
-                    Some((order.statement.id, OperationError::AbortDismissed(round)))
-                }
-                _ => None,
-            }));
+            BTreeMap::from_iter(orders.filter_map(
+                |(task, order)| match order.statement.operation {
+                    Operation::Abort { round, .. }
+                        if task.find_abort_result(round) == Some(false) =>
+                    {
+                        Some((order.statement.id, OperationError::AbortDismissed(round)))
+                    }
+                    _ => None,
+                },
+            ));
         let add_error = |record: &Arc<OperationRecord>| match dismissed.get(&record.id) {
             Some(error) => Arc::new(OperationRecord {
                 error: Some(error.to_string()),
@@ -363,7 +409,31 @@ impl ClusterState {
             }),
             None => record.clone(),
         };
-        self.operations.iter().map(add_error).collect()
+        let visible = (task
+            .operator_chain
+            .get_orders()
+            .iter()
+            .map(|order| &order.statement))
+        .filter(|order| {
+            !matches!(
+                order.operation,
+                Operation::Sealed(_) | Operation::ForTask(_)
+            )
+        });
+        let (visible, name) = (
+            BTreeSet::from_iter(visible.map(|order| order.id)),
+            task.get_task_name(),
+        );
+        let is_visible = |record: &&Arc<OperationRecord>| {
+            task.is_default_task()
+                || visible.contains(&record.id)
+                || record.task.as_deref() == Some(name)
+        };
+        self.operations
+            .iter()
+            .filter(is_visible)
+            .map(add_error)
+            .collect()
     }
 
     /// Returns the least `min_participants` that `round` may have.

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt};
 use proofgate_model::{Model, ModelError, OptimizerState};
 use serde::{Deserialize, Serialize};
 
-use super::{CheckpointPolicy, PriorTraining, Promotion, Upgrade};
+use super::{CheckpointPolicy, PriorTraining, Promotion, SealedOperation, TaskOperation, Upgrade};
 use crate::{
     BankId, BankSizes, CoordinatorId, Digest, Grant, Member, ModelState, OperatorKey, Principal,
     PublicKey, Registration, RoundSettings,
@@ -100,6 +100,14 @@ pub enum Operation {
     Promote(Promotion),
     /// Revokes banks' keys that are not enrolled, such as those that the cluster before a restore had revoked.
     RevokeKeys(BTreeSet<PublicKey>),
+    /// An operation on a task other than the default one.
+    ForTask(Box<TaskOperation>),
+    /// Stands for a [`Self::ForTask`] before a reader who is no member of its task. No log holds it.
+    Sealed(SealedOperation),
+    /// Creates the task of the enclosing [`Self::ForTask`], paused and without a model or banks.
+    CreateTask,
+    /// Pauses the task of the enclosing [`Self::ForTask`] for good. The current round runs to its end.
+    FinishTask,
 }
 
 impl Operation {
@@ -109,6 +117,16 @@ impl Operation {
             Self::LoadModel { state, .. }
             | Self::ReplaceModel(ModelChange { state, .. })
             | Self::Promote(Promotion { state, .. }) => Some(state),
+            Self::ForTask(ref scoped) => scoped.operation.find_model(),
+            _ => None,
+        }
+    }
+
+    /// Returns the settings that this operation sets.
+    pub(super) fn find_settings(&self) -> Option<&RoundSettings> {
+        match self {
+            Self::Configure(settings) => Some(settings),
+            Self::Upgrade(upgrade) => Some(&upgrade.settings),
             _ => None,
         }
     }
@@ -172,6 +190,15 @@ impl fmt::Display for Operation {
             Self::RestateRevokedKeys(keys) => {
                 write!(formatter, "restate the revocation of {} keys", keys.len())
             }
+            Self::ForTask(scoped) => write!(
+                formatter,
+                "task {}: {}",
+                scoped.task.name.escape_debug(),
+                scoped.operation
+            ),
+            Self::Sealed(_) => write!(formatter, "an operation on another task"),
+            Self::CreateTask => write!(formatter, "create"),
+            Self::FinishTask => write!(formatter, "finish"),
             Self::Pause => write!(formatter, "pause"),
             Self::Resume { round_limit: None } => write!(formatter, "resume"),
             Self::Resume {

@@ -97,4 +97,31 @@ pub enum OperationError {
         "a round has opened, or the roster or the settings have changed, since the upgrade was signed"
     )]
     StaleUpgrade,
+    #[error(transparent)]
+    InvalidTaskName(#[from] crate::InvalidTaskName),
+    #[error("there is no task {0:?}")]
+    UnknownTask(String),
+    #[error("the task {0:?} exists already; the name of a finished task is not reused")]
+    TaskExists(String),
+    #[error("the task {0:?} is finished")]
+    TaskFinished(String),
+    #[error("the default task is neither created nor finished; pause it instead")]
+    DefaultTask,
+    #[error("the operation applies to the whole cluster, and names a task")]
+    NotForOneTask,
+    #[error(
+        "the cluster has {} further tasks, which is the limit",
+        crate::MAX_TASK_COUNT
+    )]
+    TooManyTasks,
+    #[error(
+        "a cluster that was founded by release 0.1 has only the default task; restore its export into a new cluster"
+    )]
+    NoTasksInVersion1,
+    #[error("the committee has changed since the task was proposed; create it again")]
+    StaleTask,
+    #[error(
+        "the task {0:?} still runs a round under the previous committee; wait for that round, or abort it, or finish the task"
+    )]
+    TaskBehindCommittee(String),
 }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::{Approvals, Operation};
 use crate::{
     Announcement, Charter, Consortium, Digest, Grant, Principal, PublicKey, RoundSettings, Signed,
-    Statement, Violation, encoding,
+    Statement, TaskId, Violation, encoding,
 };
 
 /// What an operator signs.
@@ -26,10 +26,21 @@ pub struct Order {
     pub operation: Operation,
     /// The admins' approvals of a proposal whose next step is `operation`, unless the signer alone may order it.
     pub approvals: Option<Approvals>,
+    /// In a further task's [view](Signed::to_view), the signed operation if `operation` differs from it. Otherwise `None`.
+    pub signed_operation: Option<Box<Operation>>,
 }
 
 impl Statement for Order {
     const DOMAIN: &'static str = "proofgate/order/v1";
+
+    fn compute_digest(&self) -> Digest {
+        let sealed =
+            (self.get_signed_operation().seal()).map(|operation| self.with_operation(operation));
+        Digest::compute(&encoding::encode(&(
+            Self::DOMAIN,
+            sealed.as_ref().unwrap_or(self),
+        )))
+    }
 }
 
 /// One entry of the record of operator actions.
@@ -48,6 +59,9 @@ pub struct OperationRecord {
     /// Whose signatures the order carries as approvals.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub approvers: Vec<Principal>,
+    /// The name of the task that the order names, if any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task: Option<String>,
 }
 
 impl OperationRecord {
@@ -58,6 +72,7 @@ impl OperationRecord {
             operator: order.signer,
             unix_time_s: order.statement.unix_time_s,
             description: order.statement.operation.to_string(),
+            task: (order.statement.operation.split_task().0).map(|task| task.name.clone()),
             error,
             approvers: Vec::from_iter(
                 (order.statement.approvals.iter()).flat_map(|it| it.signatures.keys().copied()),
@@ -69,6 +84,8 @@ impl OperationRecord {
 /// The operators' keys, and the orders that took effect. A refused order is not part of the chain.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct OperatorChain {
+    /// The task whose [view](Signed::to_view) `orders` are in, unless that is the default one.
+    pub(crate) task: Option<TaskId>,
     pub(crate) charter: Option<Charter>,
     /// The operators that orders have added to those of the charter.
     pub(crate) added_keys: BTreeMap<Principal, PublicKey>,
@@ -94,6 +111,7 @@ impl OperatorChain {
         }
         let create_grant = |(&admin, &site)| (admin, Grant::create_admin(Some(site)));
         Self {
+            task: consortium.task,
             charter,
             head,
             grants: sites.iter().map(create_grant).collect(),
@@ -200,7 +218,7 @@ impl OperatorChain {
         committees: &crate::CommitteeChain,
     ) -> Result<(), Violation> {
         let (signer, domain) = (order.signer, Order::DOMAIN);
-        if order.statement.cluster_id != committees.get_latest().cluster_id {
+        if order.statement.cluster_id != committees.get_cluster_id() {
             return Err(Violation::WrongContext { signer, domain });
         }
         let Operation::Upgrade(upgrade) = &order.statement.operation else {
@@ -241,14 +259,10 @@ impl OperatorChain {
             _ => {}
         }
         self.head = order.statement.compute_digest();
-        self.orders.push(order);
+        self.orders.push(order.to_view(self.task));
     }
 }
 
-pub(super) fn get_settings(order: &Signed<Order>) -> Option<&RoundSettings> {
-    match &order.statement.operation {
-        Operation::Configure(settings) => Some(settings),
-        Operation::Upgrade(upgrade) => Some(&upgrade.settings),
-        _ => None,
-    }
+fn get_settings(order: &Signed<Order>) -> Option<&RoundSettings> {
+    order.statement.operation.find_settings()
 }

@@ -37,6 +37,8 @@ impl OrderedValues<'_> {
                     roster.set_bank_key(bank, key, first_round);
                 }
             }
+            Operation::RotateKey(bank, _)
+                if self.chain.task.is_some() && !roster.banks.contains_key(&bank) => {}
             Operation::RotateKey(bank, key) => {
                 let old_key = roster.set_bank_key(bank, key, first_round);
                 roster.exclusions.revoked_keys.extend(old_key);
@@ -62,7 +64,9 @@ impl OrderedValues<'_> {
                 (exclusions.revoked_principals).extend(operators.map(|(&it, _)| it));
                 (exclusions.revoked_principals).extend(registry.list_site(evicted));
             }
-            Operation::Pause => *self.round_limit = Some(0),
+            Operation::Pause | Operation::FinishTask => *self.round_limit = Some(0),
+            // The view of the task that these name has the operation itself.
+            Operation::ForTask(_) | Operation::Sealed(_) => {}
             Operation::Resume { round_limit } => *self.round_limit = round_limit,
             Operation::Register(ref nodes) => registry.extend(nodes.iter().copied()),
             Operation::Upgrade(ref upgrade) => {
@@ -76,6 +80,7 @@ impl OrderedValues<'_> {
             // These are read from the chain itself.
             Operation::Abort { .. }
             | Operation::RecordRefusal { .. }
+            | Operation::CreateTask
             | Operation::ReplaceModel(_)
             | Operation::Promote(_)
             | Operation::MoveCoordinator(..)

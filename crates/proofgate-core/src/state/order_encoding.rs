@@ -25,7 +25,7 @@ struct OrderBody<A, O>(Option<A>, O);
 impl Serialize for Order {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let header = (self.cluster_id, self.id, self.previous, self.unix_time_s);
-        let body = OrderBody(self.approvals.as_ref(), &self.operation);
+        let body = OrderBody(self.approvals.as_ref(), self.get_signed_operation());
         (header, body).serialize(serializer)
     }
 }
@@ -41,6 +41,7 @@ impl<'de> Deserialize<'de> for Order {
             unix_time_s,
             operation,
             approvals,
+            signed_operation: None,
         })
     }
 }

@@ -62,11 +62,17 @@ impl OrderedState {
         };
         for order in orders {
             let (signer, domain) = (order.signer, Order::DOMAIN);
+            let order = &order.clone().to_view(consortium.task);
+            let signed_operation = order.statement.get_signed_operation();
             ordered_state.chain.verify_order(order, committees)?;
             let is_upgrade = matches!(order.statement.operation, Operation::Upgrade(_));
             if order.statement.previous != ordered_state.chain.get_head()
                 || !ids.insert(order.statement.id)
-                || matches!(order.statement.operation, Operation::RecordRefusal { .. })
+                || matches!(
+                    signed_operation.split_task().1,
+                    Operation::RecordRefusal { .. }
+                )
+                || signed_operation.is_sealed_for(consortium.get_task_id())
                 || is_upgrade == ordered_state.chain.get_charter().is_some()
             {
                 return Err(Violation::WrongContext { signer, domain });

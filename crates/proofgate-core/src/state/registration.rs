@@ -29,7 +29,10 @@ impl ClusterState {
                     return Err(OperationError::AlreadyRegistered(node));
                 }
                 // Evidence that two sites gave must not become that of one before it is signed.
-                Some((_, site)) if site != registration.site && self.round.is_some() => {
+                Some((_, site))
+                    if site != registration.site
+                        && self.list_tasks().any(|task| task.round.is_some()) =>
+                {
                     return Err(OperationError::SiteInUse { node, site });
                 }
                 Some(_) => {}

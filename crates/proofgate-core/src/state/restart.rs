@@ -45,7 +45,7 @@ impl Restart {
         if order.state != Digest::compute(&self.state) {
             return Err(StateError::Unsupported("restart order"));
         }
-        let transcript = ClusterState::decode(self.state.clone())?.to_transcript(true);
+        let transcript = ClusterState::decode(self.state.clone())?.to_cluster_transcript(true);
         let mut state = ClusterState::restore(consortium, &[&transcript]);
         state.retire_leavers(&order.voters);
         state.operator_chain.verify(&self.order)?;

@@ -94,7 +94,11 @@ impl ClusterState {
         if has_missing {
             self.retain_announcements(missing);
         }
-        has_missing
+        let tasks =
+            (self.tasks.iter_mut()).filter_map(|(id, task)| Some((task, other.tasks.get(id)?)));
+        tasks.fold(has_missing, |has_missing, (task, other)| {
+            task.merge_announcements(other) || has_missing
+        })
     }
 
     /// Moves the rounds that are older than `retained_rounds` ended ones out of the archive.

@@ -12,12 +12,12 @@ use crate::{
 };
 
 /// The operators' chain, split at the head that a round's announcement names.
-pub struct RoundOrders<'a> {
+pub struct RoundOrders {
     /// The result of the orders up to that head.
     pub ordered_state: OrderedState,
     /// The weight classes that follow from those orders.
     pub classes: WeightClasses,
-    later: &'a [Arc<Signed<Order>>],
+    later: Vec<Arc<Signed<Order>>>,
 }
 
 /// Why an announcement does not follow from an operators' chain.
@@ -34,17 +34,18 @@ pub enum OrdersError {
     UnorderedField(&'static str),
 }
 
-impl<'a> RoundOrders<'a> {
+impl RoundOrders {
     /// Verifies `orders`, and that `announcement` follows from them. Returns `None` for a round that
     /// opened before its cluster's upgrade from version 1. `certificates` cover the earlier rounds.
     pub fn verify(
         consortium: &Consortium,
         committees: &CommitteeChain,
-        orders: &'a [Arc<Signed<Order>>],
+        orders: &[Arc<Signed<Order>>],
         certificates: &[Arc<Endorsed<Certificate>>],
         announcement: &Announcement,
     ) -> Result<Option<Self>, OrdersError> {
         let chain = OrderedState::replay(consortium, committees, orders)?.chain;
+        let orders = chain.get_orders();
         let charter = (consortium.get_charter()).or_else(|| chain.get_charter().cloned());
         let Some(head) = announcement.operator_chain else {
             let is_earlier = charter.is_none_or(|charter| announcement.round < charter.first_round);
@@ -102,7 +103,7 @@ impl<'a> RoundOrders<'a> {
             None => Ok(Some(Self {
                 ordered_state,
                 classes,
-                later,
+                later: later.to_vec(),
             })),
         }
     }

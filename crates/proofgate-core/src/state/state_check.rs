@@ -4,13 +4,17 @@
 //! statements support it. What no signature covers, such as round time and the holders of bodies, is
 //! what a lying leader controls through ordinary commands too.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use itertools::Itertools;
 
 use super::{
     Attempt, AttemptStatus, Operation, OrderedState, OrdersError, Phase, Round, RoundOrders,
     cluster_state::ClusterState,
+    has_sealed_order,
     ledger_check::{LedgerCheck, RoundTerms},
     state_error::{StateError, require_kept, require_support},
 };
@@ -23,6 +27,16 @@ impl ClusterState {
     /// Checks that this state, a snapshot from the leader, may replace `own`.
     pub fn check_snapshot(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
         self.verify_evidence(consortium)?;
+        self.check_keeps_task(consortium, own)?;
+        self.tasks.iter().try_for_each(|(&id, task)| {
+            let own_task =
+                (own.tasks.get(&id)).map_or_else(|| Cow::Owned(own.create_task(id)), Cow::Borrowed);
+            task.check_keeps_task(&consortium.to_task(id), &own_task)
+        })
+    }
+
+    /// Checks that the task of this state drops nothing of `own`.
+    fn check_keeps_task(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
         self.check_keeps_certified(own)?;
         self.check_exclusions(consortium, own)?;
         let (orders, own_orders) = (
@@ -161,16 +175,50 @@ impl ClusterState {
             .committees
             .list_committees()
             .all(|own| committees.next() == Some(own));
-        require_kept("committees", is_kept)
+        require_kept("committees", is_kept)?;
+        own.tasks
+            .iter()
+            .try_for_each(|(id, own_task)| match self.tasks.get(id) {
+                Some(task) => task.check_keeps_certified(own_task),
+                // An eviction may drop an order that no majority has confirmed, and on which no round has built.
+                None => require_kept("a task", own_task.certificates.is_empty()),
+            })
     }
 
     /// Checks this state against the signatures that it holds, starting from `consortium`.
     pub fn verify_evidence(&self, consortium: &Consortium) -> Result<(), StateError> {
+        self.verify_task(consortium)?;
+        let created = BTreeSet::from_iter(self.operator_chain.list_tasks().map(|task| &task.id));
+        let is_whole = !has_sealed_order(self.operator_chain.get_orders());
+        require_support("tasks", is_whole && self.tasks.keys().eq(created))?;
+        self.tasks.iter().try_for_each(|(&id, task)| {
+            task.verify_task(&consortium.to_task(id))?;
+            // Signers sign `next_committee`, so it must have the members that the cluster has moved to.
+            let successors = self
+                .committees
+                .get_changes_after(task.committees.get_latest().version);
+            let mut proposed = (task.next_members.iter()).chain(
+                task.next_committee
+                    .iter()
+                    .map(|next| &next.statement.members),
+            );
+            let expected = successors.first().map(|next| &next.statement.members);
+            require_support(
+                "next committee",
+                proposed.all(|members| Some(members) == expected),
+            )
+        })
+    }
+
+    fn verify_task(&self, consortium: &Consortium) -> Result<(), StateError> {
         let mut committees = CommitteeChain::new(consortium);
         for change in self.committees.get_changes_after(0) {
             committees.extend(change.clone())?;
         }
-        require_support("committees", committees == self.committees)?;
+        require_support(
+            "committees",
+            committees == self.committees && !committees.lacks_inherited_change(),
+        )?;
         self.verify_certificates()?;
         require_support("retained announcements", self.has_valid_announcements())?;
         let (ordered_state, terms) = self.replay_orders(consortium)?;
@@ -192,7 +240,9 @@ impl ClusterState {
             return require_kept("the charter", consortium.get_charter().is_none());
         };
         self.verify_administration(&ordered_state)?;
-        self.verify_succession(&ordered_state)?;
+        if self.is_default_task() {
+            self.verify_succession(&ordered_state)?;
+        }
         self.verify_archive()?;
         // Coordinators delete the blobs of a round that is not archived. An eviction may publish a round
         // whose ledger the evicted leader has replaced everywhere. After lost disks, the signers' records
@@ -320,7 +370,7 @@ impl ClusterState {
         });
         require_support(
             "record of operations",
-            recorded.take(orders.len()).eq(ordered),
+            !self.is_default_task() || recorded.take(orders.len()).eq(ordered),
         )?;
         require_support("nodes", ordered_state.registry == *self.registry)?;
         let certificates = self.certificates.iter().map(|signed| &signed.statement);
@@ -359,7 +409,7 @@ impl ClusterState {
             && found
                 .revoked_principals
                 .difference(&ordered.revoked_principals)
-                .all(has_left)
+                .all(|it| has_left(it) || !self.is_default_task())
             && found.revoked_keys.is_superset(&ordered.revoked_keys)
             && (found.revoked_keys.difference(&ordered.revoked_keys)).all(is_unused);
         require_support("revocations", is_ordered)
@@ -439,7 +489,7 @@ impl ClusterState {
     ) -> Result<(), StateError> {
         let (announcement, number) = (&round.announcement.statement, round.get_number());
         let is_next = number == self.certificates.len() as u64 + 1
-            && announcement.cluster_id == consortium.cluster_id
+            && announcement.get_round_id().task == consortium.get_task_id()
             && *round.committee == *self.committees.get_for_round(number);
         require_support("round", is_next)?;
         // A false signature would count toward the majority that honest signers complete.

@@ -4,7 +4,9 @@
 //!    copies the log and the model as a Raft learner.
 //! 2. The newcomer reports that it is ready. The leader withdraws that if it stops answering.
 //! 3. Between two rounds, a majority of the latest committee signs its successor.
-//! 4. Raft's voters follow the committee. Only then is the leaver revoked.
+//! 4. Each further task does the same between two of its own rounds.
+//! 5. Raft's voters follow the committee. Only then is the leaver revoked. Until then, the leader is a member of both
+//!    committees: the newcomer has no vote, and the leaver hands over.
 //!
 //! At every step, both the signers and the voters survive as many faults as before the change.
 
@@ -53,6 +55,7 @@ impl ClusterState {
             let exclusions = &mut Arc::make_mut(&mut self.roster).exclusions;
             exclusions.revoked_principals.insert(id.into());
         }
+        self.share_exclusions();
     }
 
     /// Checks that `new` can join the committee, instead of `old` if that is given.
@@ -85,7 +88,12 @@ impl ClusterState {
         if self.next_members.is_some() || self.next_committee.is_some() {
             return Err(OperationError::CommitteeChanging);
         }
-        Ok(())
+        // A second leaver could take away the majority that has yet to hand that task over.
+        self.find_lagging_task().map_or(Ok(()), |task| {
+            Err(OperationError::TaskBehindCommittee(
+                task.get_task_name().into(),
+            ))
+        })
     }
 
     fn check_next_members(

@@ -14,12 +14,12 @@ use rayon::prelude::*;
 
 use super::{
     AttemptStatus, Batch, ClusterState, Ledger, Operation, OperationRecord, Order, OrderedState,
-    Phase, Round, ledger::find_attempt_mut,
+    Phase, Round, has_sealed_order, ledger::find_attempt_mut,
 };
 use crate::{
     Acceptance, AcceptanceBatch, AcceptanceTree, Announcement, BankSigned, Certificate, Committee,
     CommitteeChain, Consortium, Digest, Endorsed, Header, Participants, RoundSettings, Signed,
-    Statement,
+    Statement, TaskId,
 };
 
 /// Fewer batches than this are verified on the calling thread.
@@ -38,6 +38,15 @@ pub struct Transcript {
     pub announcements: Vec<Arc<Endorsed<Announcement>>>,
     /// The receipts of those rounds.
     pub batches: Vec<ReceiptBatch>,
+    /// The statements of the further tasks, without the orders.
+    pub tasks: BTreeMap<TaskId, Transcript>,
+}
+
+impl Transcript {
+    /// Returns the statements of `task`, where `None` is the default task.
+    pub fn find_task(&self, task: Option<TaskId>) -> Option<&Self> {
+        task.map_or(Some(self), |task| self.tasks.get(&task))
+    }
 }
 
 /// A batch of acceptances, with the headers from which its leaves follow.
@@ -78,7 +87,24 @@ impl ReceiptBatch {
 }
 
 impl ClusterState {
-    /// Returns the signed statements of this state, without the batches unless `with_receipts`.
+    /// Does the same as [`Self::to_transcript`], with the statements of every task.
+    pub fn to_cluster_transcript(&self, with_receipts: bool) -> Transcript {
+        let describe_task = |(&id, task): (&TaskId, &Self)| {
+            (
+                id,
+                Transcript {
+                    orders: Vec::new(),
+                    ..task.to_transcript(with_receipts)
+                },
+            )
+        };
+        Transcript {
+            tasks: self.tasks.iter().map(describe_task).collect(),
+            ..self.to_transcript(with_receipts)
+        }
+    }
+
+    /// Returns the signed statements of this state's own task, without the batches unless `with_receipts`.
     pub fn to_transcript(&self, with_receipts: bool) -> Transcript {
         let rounds = self.list_rounds().filter(|_| with_receipts);
         Transcript {
@@ -87,18 +113,59 @@ impl ClusterState {
             orders: self.operator_chain.get_orders().to_vec(),
             announcements: self.list_announcements().cloned().collect(),
             batches: rounds.flat_map(list_receipt_batches).collect(),
+            tasks: BTreeMap::new(),
         }
     }
 
     /// Returns the state that follows from `transcripts`. It has no round in progress, no pending
     /// change of the committee, and no outcome but receipts.
     pub fn restore(consortium: &Consortium, transcripts: &[&Transcript]) -> Self {
+        let mut state =
+            Self::restore_task(consortium, transcripts, |orders| !has_sealed_order(orders));
+        let ids = Vec::from_iter(state.operator_chain.list_tasks().map(|task| task.id));
+        for id in ids {
+            let shared = Transcript {
+                committee_changes: state.committees.to_task(id).changes,
+                orders: state.operator_chain.get_orders().to_vec(),
+                ..Transcript::default()
+            };
+            let own = transcripts.iter().filter_map(|it| it.tasks.get(&id));
+            let task = Self::restore_task(
+                &consortium.to_task(id),
+                &Vec::from_iter(own.chain([&shared])),
+                |orders| orders == shared.orders,
+            );
+            state.tasks.insert(
+                id,
+                Self {
+                    operations: Vec::new(),
+                    ..task
+                },
+            );
+        }
+        state.share_exclusions();
+        state.advance_tasks(&mut Default::default());
+        state
+    }
+
+    /// Does the same as [`Self::restore`] for the task of `consortium` alone, from a member's `transcripts`, in
+    /// which the orders of other tasks may be sealed.
+    pub fn restore_view(consortium: &Consortium, transcripts: &[&Transcript]) -> Self {
+        Self::restore_task(consortium, transcripts, |_| true)
+    }
+
+    fn restore_task(
+        consortium: &Consortium,
+        transcripts: &[&Transcript],
+        is_eligible: impl Fn(&[Arc<Signed<Order>>]) -> bool,
+    ) -> Self {
         let changes = transcripts
             .iter()
             .flat_map(|it| it.committee_changes.clone());
         let changes = changes.sorted_by_key(|change| change.statement.version);
         let committees = CommitteeChain::new(consortium).with_changes(changes.as_slice());
-        let (ordered_state, settings_by_head) = select_chain(consortium, &committees, transcripts);
+        let (ordered_state, settings_by_head) =
+            select_chain(consortium, &committees, transcripts, is_eligible);
         let orders = ordered_state.chain.get_orders().iter();
         let mut state = Self {
             certificates: link_certificates(&committees, transcripts),
@@ -265,9 +332,11 @@ fn select_chain(
     consortium: &Consortium,
     committees: &CommitteeChain,
     transcripts: &[&Transcript],
+    is_eligible: impl Fn(&[Arc<Signed<Order>>]) -> bool,
 ) -> (OrderedState, SettingsByHead) {
     let is_built_on = create_support_check(committees, transcripts);
     let mut chains = Vec::from_iter(transcripts.iter().map(|it| it.orders.as_slice()));
+    chains.retain(|orders| is_eligible(orders));
     chains.push(&[]);
     chains.sort_by_cached_key(|orders| {
         let orders_by_index = orders.iter().enumerate();
@@ -306,9 +375,21 @@ fn create_support_check(
     committees: &CommitteeChain,
     transcripts: &[&Transcript],
 ) -> impl Fn(&Signed<Order>) -> bool {
-    let announcements = transcripts.iter().flat_map(|it| &it.announcements);
-    let signed = announcements.filter(|signed| committees.verify_announcement(signed).is_ok());
-    let heads = BTreeSet::from_iter(signed.filter_map(|signed| signed.statement.operator_chain));
+    let mut heads = BTreeSet::new();
+    let mut add_heads = |committees: &CommitteeChain, transcript: &Transcript| {
+        let signed = (transcript.announcements.iter())
+            .filter(|signed| committees.verify_announcement(signed).is_ok());
+        heads.extend(signed.filter_map(|signed| signed.statement.operator_chain));
+    };
+    for transcript in transcripts {
+        add_heads(committees, transcript);
+        for (&id, task) in transcript.tasks.iter().take(crate::MAX_TASK_COUNT) {
+            add_heads(
+                &committees.to_task(id).with_changes(&task.committee_changes),
+                task,
+            );
+        }
+    }
     move |order| match &order.statement.operation {
         Operation::AddCoordinator(new) | Operation::ReplaceCoordinator { new, .. }
             if committees.has_member(new.id) =>

@@ -363,6 +363,7 @@ fn orders_charters_and_refusals_are_frozen() {
         unix_time_s: 300,
         approvals: None,
         operation,
+        signed_operation: None,
     };
     assert_frozen(
         &create_order(state::Operation::Enroll(vec![(BankId(17), key)])),

@@ -4,10 +4,10 @@ use proofgate_core::{state::*, *};
 
 use crate::support::{cluster::*, *};
 
-fn verify_orders<'a>(
-    cluster: &'a Cluster,
+fn verify_orders(
+    cluster: &Cluster,
     announcement: &Announcement,
-) -> Result<Option<RoundOrders<'a>>, OrdersError> {
+) -> Result<Option<RoundOrders>, OrdersError> {
     let (state, consortium) = (&cluster.state, create_consortium(3));
     let orders = state.operator_chain.get_orders();
     RoundOrders::verify(
@@ -20,7 +20,7 @@ fn verify_orders<'a>(
 }
 
 /// Returns the orders of round 1, of which `operation` follows the announcement.
-fn operate_in_round(cluster: &mut Cluster, operation: Operation) -> RoundOrders<'_> {
+fn operate_in_round(cluster: &mut Cluster, operation: Operation) -> RoundOrders {
     let announcement = cluster.get_round().announcement.statement.clone();
     cluster.operate(operation).unwrap();
     verify_orders(cluster, &announcement).unwrap().unwrap()

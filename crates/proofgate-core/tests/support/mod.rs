@@ -178,6 +178,7 @@ pub fn create_order(state: &ClusterState, sequence_number: usize, operation: Ope
         unix_time_s: 0,
         approvals: None,
         operation,
+        signed_operation: None,
     }
 }
 

@@ -4,13 +4,12 @@
 use std::sync::Arc;
 
 use proofgate_core::{
-    BankId, CommitteeChain, CoordinatorId, DEFAULT_TASK_NAME, OperatorRole, PublicKey, Role,
-    state::ClusterState,
+    BankId, CommitteeChain, CoordinatorId, OperatorRole, PublicKey, Role, state::ClusterState,
 };
 use proofgate_proto::{
     bank::{
         AwaitCertificate, Commit, GetAnnouncement, GetPromotion, GetRevocation, GetRound,
-        ListCertificates, ListOrders, ReadProof, SignRefusal, SignRevocation, Submit,
+        ListCertificates, ListOrders, ListTasks, ReadProof, SignRefusal, SignRevocation, Submit,
     },
     blob::ReadBlob,
     operator::{
@@ -48,6 +47,8 @@ fn is_open(peer: &Peer, path: &str) -> bool {
         | InstallRestart::PATH => true,
         // They call `check_operator` with the orders of the order record, which outlives the log.
         AddProposal::PATH | ListProposals::PATH => true,
+        // It lists only the tasks that the caller may read, and denies a key that is not enrolled or pinned.
+        ListTasks::PATH => true,
         // The answer is what `consortium.toml` holds.
         GetCommitteeChanges::PATH => true,
         _ => is_link_probe(peer, path),
@@ -91,9 +92,10 @@ pub(super) fn check_operator(
     }
     check_pinned_key(peer, chain.get_key(operator))?;
     match state.get_authority().check_role(operator, required) {
-        Ok(grant) if grant.covers_task(DEFAULT_TASK_NAME) => Ok(()),
+        Ok(grant) if grant.covers_task(state.get_task_name()) => Ok(()),
         Ok(grant) => Err(Status::permission_denied(format!(
-            "{operator} is {grant}, and may not read the task {DEFAULT_TASK_NAME:?}"
+            "{operator} is {grant}, and may not read the task {:?}",
+            state.get_task_name()
         ))),
         Err(error) => Err(Status::permission_denied(error.to_string())),
     }

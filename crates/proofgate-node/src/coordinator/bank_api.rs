@@ -1,6 +1,8 @@
 //! What banks and operators read: rounds, outcomes and certificates.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
+
+use futures::future::select;
 
 use parking_lot::Mutex;
 use proofgate_core::{
@@ -63,7 +65,21 @@ async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<R
     let announced = api
         .applied
         .wait_for_round_numbers(|round_numbers| round_numbers.announced >= request.min_round);
-    _ = timeout_at(get_wait_end(request.wait_ms), announced).await;
+    let ended = async {
+        match api.applied.get_further_task() {
+            Some(_) => {
+                api.applied
+                    .wait_for(|state| state.has_ended().then_some(()))
+                    .await
+            }
+            None => std::future::pending().await,
+        }
+    };
+    _ = timeout_at(
+        get_wait_end(request.wait_ms),
+        select(pin!(announced), pin!(ended)),
+    )
+    .await;
     api.round_reads.catch_up().await?;
     let rank = get_roster_rank(&api, &peer);
     let sources = list_sources(&api.leader_connection.get_state().view, rank);
@@ -97,6 +113,7 @@ async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<R
                 .is_some_and(|enrollment| enrollment.first_round <= round.get_number()),
         });
     Ok(RoundInfo {
+        is_task_finished: state.has_ended(),
         committee_changes: state
             .committees
             .get_changes_after(request.committee_version)

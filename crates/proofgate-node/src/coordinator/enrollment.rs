@@ -21,7 +21,7 @@ pub(super) fn has_former_key(state: &ClusterState, peer: &Peer) -> bool {
     let is_foreign = |&(owner, issued): &(BankId, _)| issued == key && owner != bank;
     let mut orders = state.operator_chain.get_orders().iter();
     state.roster.exclusions.revoked_keys.contains(&key)
-        && !orders.any(|order| match &order.statement.operation {
+        && !orders.any(|order| match order.statement.get_signed_operation() {
             Operation::Enroll(banks) => banks.iter().any(is_foreign),
             Operation::Upgrade(upgrade) => upgrade.banks.iter().any(is_foreign),
             &Operation::RotateKey(owner, issued) => is_foreign(&(owner, issued)),

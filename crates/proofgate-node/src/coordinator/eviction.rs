@@ -20,7 +20,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
-    AcceptanceBatch, Announcement, BlobRef, OperatorRole, Participants, Role, Signed,
+    AcceptanceBatch, Announcement, Certificate, Endorsed, OperatorRole, Role, Signed, TaskId,
     eviction::{MemberState, Responder},
     protobuf::Message,
     signer::{OrderRecord, Report, SealProgress, SignedSettlement},
@@ -42,10 +42,10 @@ use tokio::{
 
 use super::{
     access::{AccessGuard, check_operator},
-    blob_files::get_blob_path,
     proposals::{ProposalStore, get_unix_time_s},
     signing::{LocalSigner, StoredSigner},
-    suspended_reads::SuspendedReads,
+    suspended_reads::open_suspended_tasks,
+    task_signers::{TaskSigners, describe_tasks, read_participants},
 };
 use crate::{
     failpoint,
@@ -69,6 +69,7 @@ pub(super) struct Evictor {
     node: Arc<Node>,
     applied: Arc<AppliedState>,
     signer: LocalSigner,
+    signers: Arc<TaskSigners>,
     is_suspended: bool,
     restart: Option<Restart>,
     /// Those of `restart`. The applied state lacks them while a new disk catches up.
@@ -106,6 +107,11 @@ pub(super) fn load_suspended_state(
         if let Some(restart) = &restart {
             let restored = ClusterState::decode(restart.state.clone())?;
             record_interrupted_rounds(node, &state, &restored);
+            for (&id, task) in &state.tasks {
+                let node = node.to_task(id, task.get_task_name());
+                (restored.tasks.get(&id))
+                    .inspect(|restored| record_interrupted_rounds(&node, task, restored));
+            }
         }
         fs::remove_file(&path)?;
         Ok(None)
@@ -156,9 +162,10 @@ pub(super) async fn run_suspended(
     let signer = LocalSigner::new(signer, node.clone(), applied.clone());
     let mut tasks = Tasks::default();
     let proposals = ProposalStore::open(&node, &applied, signer.clone());
-    let evictor = Evictor::start(&node, &applied, signer, true, &mut tasks)?;
-    let router =
-        SuspendedReads::open(&node, &applied)?.add_routes(proposals.add_routes(Router::new()));
+    let signers = TaskSigners::new(signer, &node, &applied);
+    let evictor = Evictor::start(&node, &applied, &signers, true, &mut tasks)?;
+    let task_routers = open_suspended_tasks(&node, &applied, &signers).await?;
+    let router = proposals.add_routes(Router::new().route_tasks(&task_routers));
     let router = (evictor.add_routes(router)).suspend_other_routes(SUSPENSION_CAUSE);
     let guard = AccessGuard {
         applied,
@@ -175,10 +182,11 @@ impl Evictor {
     pub fn start(
         node: &Arc<Node>,
         applied: &Arc<AppliedState>,
-        signer: LocalSigner,
+        signers: &Arc<TaskSigners>,
         is_suspended: bool,
         tasks: &mut Tasks,
     ) -> anyhow::Result<Arc<Self>> {
+        let signer = signers.default.clone();
         let restart = load_restart(node)?;
         let exclusions = match &restart {
             Some(restart) if applied.read().get_epoch() < restart.order.statement.epoch => {
@@ -203,6 +211,7 @@ impl Evictor {
             node: node.clone(),
             applied: applied.clone(),
             signer,
+            signers: signers.clone(),
             is_suspended,
             restart,
             exclusions,
@@ -284,10 +293,13 @@ impl Evictor {
         ReadTranscript { with_receipts }: ReadTranscript,
     ) -> Result<MemberState, Status> {
         drop(self.transition.lock().await);
+        let signers = self.signers.clone();
         let describe = move |responder: &Responder, node: &Node| {
             if responder.is_admin(peer.principal, peer.public_key) {
-                return responder
-                    .describe_state(with_receipts, |blob| read_participants(node, blob));
+                let mut described =
+                    responder.describe_state(with_receipts, |blob| read_participants(node, blob));
+                described.transcript.tasks = describe_tasks(responder, &signers, with_receipts);
+                return described;
             }
             // If an order has added that operator, the coordinators that hold it hold all of this log too.
             let state = ClusterState::new(&node.consortium);
@@ -314,14 +326,15 @@ impl Evictor {
     async fn limit_seals(
         self: Arc<Self>,
         peer: Peer,
-        LimitSeals(last_round): LimitSeals,
+        LimitSeals(last_round, task): LimitSeals,
     ) -> Result<SealProgress, Status> {
+        let signer = self.signers.get_signer(task)?;
         if check_operator(&self.applied.read(), &peer, OperatorRole::Admin).is_err() {
-            return (self.signer).run_step(|signer, _| Ok(signer.get_seal_progress()));
+            return signer.run_step(|signer, _| Ok(signer.get_seal_progress()));
         }
         failpoint::trigger("seals_limited");
         self.seal_limit_renewed.notify_one();
-        (self.signer).run_step(|signer, _| Ok(signer.limit_seals(Some(last_round))))
+        signer.run_step(|signer, _| Ok(signer.limit_seals(Some(last_round))))
     }
 
     /// Lets rounds go on if the operator's command has ended before the freeze.
@@ -329,14 +342,16 @@ impl Evictor {
         loop {
             self.seal_limit_renewed.notified().await;
             while (timeout(SEAL_LIMIT_TIMEOUT, self.seal_limit_renewed.notified()).await).is_ok() {}
-            _ = (self.signer).run_step(|signer, _| Ok(signer.limit_seals(None)));
+            for (_, signer) in self.signers.list_signers() {
+                _ = signer.run_step(|signer, _| Ok(signer.limit_seals(None)));
+            }
         }
     }
 
     async fn freeze_signer(
         self: Arc<Self>,
         peer: Peer,
-        Freeze(order, transcript, approvals): Freeze,
+        Freeze(order, transcript, approvals, task): Freeze,
     ) -> Result<Report, Status> {
         if order.signer != peer.principal {
             let message = format!("expected an order of {}", peer.principal);
@@ -357,12 +372,16 @@ impl Evictor {
                 let message = "it has restarted meanwhile; run the command again";
                 return Err(Status::failed_precondition(message));
             }
-            let report = (self
-                .signer
-                .commit_step(|signer, _| signer.freeze(&eviction)))
-            .await?;
+            let freeze = async |task, signer: LocalSigner| {
+                (signer.commit_step(|signer, _| signer.freeze(&eviction.to_task(task)))).await
+            };
             if self.is_suspended {
-                return Ok(report);
+                return freeze(task, self.signers.open_frozen(task).await?).await;
+            }
+            // No signer gets ahead of the saved state. One that fails here is frozen again before it reports.
+            freeze(None, self.signer.clone()).await?;
+            for (task, signer) in self.signers.list_signers() {
+                _ = freeze(task, signer).await;
             }
             failpoint::trigger("signer_frozen");
             let saved = self.run_responder(|it, node| store_suspended_state(node, it.state));
@@ -376,10 +395,11 @@ impl Evictor {
     async fn resolve_round(
         self: Arc<Self>,
         _: Peer,
-        Resolve(resolution): Resolve,
+        Resolve(resolution, task): Resolve,
     ) -> Result<SignedSettlement, Status> {
         let settlement = (self
-            .signer
+            .signers
+            .get_signer(task)?
             .commit_step(|signer, _| signer.resolve(&resolution)))
         .await?;
         failpoint::trigger("eviction_resolved");
@@ -391,7 +411,7 @@ impl Evictor {
         _: Peer,
         SignAnnouncement(announcement, certificate, changes): SignAnnouncement,
     ) -> Result<Signed<Announcement>, Status> {
-        (self.signer).run_step(|signer, _| {
+        self.select_signer(&certificate)?.run_step(|signer, _| {
             signer.sign_ended_announcement(announcement, &certificate, &changes)
         })
     }
@@ -401,7 +421,14 @@ impl Evictor {
         _: Peer,
         SignReceipts(certificate, changes): SignReceipts,
     ) -> Result<Signed<AcceptanceBatch>, Status> {
-        (self.signer).run_step(|signer, _| signer.sign_receipts(&certificate, &changes))
+        self.select_signer(&certificate)?
+            .run_step(|signer, _| signer.sign_receipts(&certificate, &changes))
+    }
+
+    fn select_signer(&self, certificate: &Endorsed<Certificate>) -> Result<LocalSigner, Status> {
+        (self.signers).get_signer(Some(TaskId::from_cluster_id(
+            certificate.statement.cluster_id,
+        )))
     }
 
     /// Succeeds only once this coordinator runs on `restart`, so the operator repeats the call after the `exec`.
@@ -529,11 +556,6 @@ fn get_epoch(restart: &Option<Restart>) -> u32 {
     restart
         .as_ref()
         .map_or(0, |restart| restart.order.statement.epoch)
-}
-
-fn read_participants(node: &Node, blob: BlobRef) -> Option<Participants> {
-    let bytes = fs::read(get_blob_path(&node.config.data_directory, blob.hash)).ok()?;
-    (BlobRef::compute(&bytes) == blob).then(|| Participants::decode(&bytes).ok())?
 }
 
 fn get_suspension_path(node: &Node) -> PathBuf {

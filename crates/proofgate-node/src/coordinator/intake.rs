@@ -237,9 +237,13 @@ fn check_signer<T: Statement>(
 }
 
 impl Intake {
+    /// Adds the RPC of ingest nodes, which names its task itself.
+    pub fn add_shared_routes(self: &Arc<Self>, router: Router) -> Router {
+        router.route(self, handle_admission)
+    }
+
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         router
-            .route(self, handle_admission)
             .route(self, handle_commit)
             .route(self, handle_sign_refusal)
             .route(self, handle_submit)

@@ -40,46 +40,32 @@ mod salvage;
 mod signing;
 mod status;
 mod suspended_reads;
+mod task;
+mod task_signers;
+mod task_supervisor;
 
 use std::{path::Path, sync::Arc};
 
 use anyhow::Context;
 use futures::FutureExt;
 use proofgate_core::Role;
-use proofgate_transport::Router;
-use tokio::sync::watch;
+use proofgate_transport::{Router, TaskRouters};
 
 use self::{
     access::AccessGuard,
-    attestations::Attestor,
-    bank_api::BankApi,
-    blobs::BlobStore,
-    claim_checks::KeyHolder,
-    delivery::BankDelivery,
-    distributor::ResultDistributor,
-    exchange::OwnSignatures,
-    finalizer::{Components, FinalizerDriver},
-    folds::FoldStore,
     header_queue::HeaderQueue,
-    intake::Intake,
-    keys::SubsetKeyGenerator,
-    leader::{Leadership, LocalCoordinator},
-    mask_sums::MaskSums,
-    operator_api::OperatorApi,
-    proof_copies::ProofCopier,
-    refusal_relay::RefusalRelay,
+    leader::Leadership,
+    proposals::ProposalStore,
     rejoin::{Rejoiner, check_own_keys},
-    revocation::RevocationApi,
-    round_reads::RoundReads,
     signing::{LocalSigner, StoredSigner},
-    status::StatusReporter,
+    task::{RunningTasks, SharedComponents},
+    task_signers::TaskSigners,
 };
 pub use self::{
     eviction::suspend_coordinator, salvage::SalvagedFiles, signing::create_wrapping_key,
 };
 use crate::{
     NodeConfig,
-    history::History,
     ingest::Ingest,
     leader_connection::LeaderConnection,
     node::{Node, Tasks},
@@ -123,82 +109,61 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     };
     ingest.attach_replica(&replica);
     let signer = LocalSigner::from_replica(signer, node.clone(), &replica);
-    let key_holder = KeyHolder::new(node.clone(), replica.applied.clone(), signer.clone());
-    let local_key_holder = key_holder.clone();
-    let check_claims =
-        move |request| (local_key_holder.clone().check_claims(id.into(), request)).boxed();
-    _ = ingest.claim_client.local.set(Box::new(check_claims));
-    let finalizer = create_finalizer(&node, &replica, &leader_connection, &signer)?;
     let applied = replica.applied.clone();
     let headers = Arc::new(HeaderQueue::default());
-    let history = History::new(node.clone(), replica.clone(), leader_connection.clone());
-    let components = &finalizer.components;
-    let status = Arc::new(StatusReporter {
-        node: node.clone(),
-        replica: replica.clone(),
-        applied: applied.clone(),
+    let shared = Arc::new(SharedComponents {
+        cluster: replica.clone(),
         leader_connection: leader_connection.clone(),
-        history: history.clone(),
-    });
-    _ = node.monitor.cluster.set(Arc::downgrade(&status) as _);
-    let attestor = Arc::new(Attestor {
-        node: node.clone(),
-        applied: applied.clone(),
-        blobs: components.blobs.clone(),
-        signer: signer.clone(),
-    });
-    let leadership = Leadership::new(LocalCoordinator {
-        id,
-        node: node.clone(),
-        replica: replica.clone(),
-        applied: applied.clone(),
-        leader_connection: leader_connection.clone(),
-        signer: signer.clone(),
-        attestor: attestor.clone(),
-        headers: headers.clone(),
         ingest: ingest.clone(),
-        audit_failures: finalizer.audit_failures.subscribe(),
+        headers: headers.clone(),
+        proposals: ProposalStore::open(&node, &applied, signer.clone()),
+        signers: TaskSigners::new(signer.clone(), &node, &applied),
+        routers: TaskRouters::default(),
+        running: RunningTasks::default(),
     });
-    let intake = Arc::new(Intake {
+    let default_task = shared
+        .start_task(&node, &replica, &signer, &mut tasks)
+        .await?;
+    let running = shared.running.clone();
+    let check_claims = move |request| running.clone().check_claims(id.into(), request).boxed();
+    _ = ingest.claim_client.local.set(Box::new(check_claims));
+    let leadership = Leadership::new(default_task.coordinator.clone());
+    let rejoiner = Arc::new(Rejoiner {
         node: node.clone(),
         replica: replica.clone(),
         applied: applied.clone(),
         leader_connection: leader_connection.clone(),
-        headers: headers.clone(),
-        history: history.clone(),
-        ingest: ingest.clone(),
+        signer,
+        tasks: shared.running.clone(),
     });
 
     tasks.spawn_fallible(replica.clone().wait_for_failure());
     tasks.spawn_fallible(leadership.clone().lead_when_elected());
+    tasks.spawn_fallible(rejoiner.maintain_vote());
+    tasks.spawn_fallible(task_supervisor::start_further_tasks(
+        node.clone(),
+        shared.clone(),
+        leadership.clone(),
+    ));
     tasks.spawn(replica.clone().run_elections());
     tasks.spawn(replica.clone().watch_log_writes());
-    tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
     tasks.spawn(replica.clone().take_snapshots());
     tasks.spawn(replica.clone().compact_long_log());
-    tasks.spawn(retained::sync_certificates(replica.clone()));
-    tasks.spawn(signer.clone().follow_orders());
     tasks.spawn(address::follow_addresses(node.clone(), applied.clone()));
-    tasks.spawn(history.clone().record_rounds());
-    tasks.spawn(claim_review::review_claims(
-        key_holder.clone(),
+    tasks.spawn(fallback_verifier::supervise_fallback_verifier(
+        node.clone(),
         leader_connection.clone(),
-        finalizer.audit_failures.subscribe(),
     ));
-    start_member_tasks(components, &ingest, &history, &mut tasks);
+
     let router = Router::new()
-        .route(&key_holder, |holder: Arc<KeyHolder>, peer, request| {
-            holder.check_claims(peer.principal, request)
-        })
+        .route_tasks(&shared.routers)
         .route(&replica, rejoin::handle_committee_changes)
-        .route(&leader_connection, LeaderConnection::list_renewed_clients)
-        .route(&attestor, Attestor::handle_request)
-        .route(&history, History::handle_sync);
-    let router = add_client_routes(router, components, intake, status);
-    let router = start_finalizer(router, finalizer, &mut tasks);
-    let router = leadership.add_routes(signer.add_routes(headers.add_routes(router)));
+        .route(&replica, task_supervisor::list_tasks)
+        .route(&leader_connection, LeaderConnection::list_renewed_clients);
+    let router = default_task.add_shared_routes(shared.running.add_routes(router));
+    let router = leadership.add_routes(headers.add_routes(router));
     let router = replica.add_routes(ingest.add_routes(router));
-    let evictor = eviction::Evictor::start(&node, &applied, signer, false, &mut tasks)?;
+    let evictor = eviction::Evictor::start(&node, &applied, &shared.signers, false, &mut tasks)?;
     let guard = AccessGuard {
         applied,
         committees: node.consortium.to_chain()?,
@@ -212,175 +177,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
         leader_connection
             .send_heartbeats(move || (Some(ingest.get_load()), headers.is_overloaded())),
     );
-
     node.run_until_signal(&mut tasks).await?;
     replica.hand_over().await;
     Ok(())
-}
-
-/// Starts what each member does by itself: it keeps its vote and the retained proofs, offers subset keys, and verifies if no verifier does.
-fn start_member_tasks(
-    components: &Components,
-    ingest: &Ingest,
-    history: &Arc<History>,
-    tasks: &mut Tasks,
-) {
-    let Components {
-        node,
-        replica,
-        leader_connection,
-        signer,
-        blobs,
-        ..
-    } = components;
-    let applied = &replica.applied;
-    let proofs = ProofCopier::new(node, applied, leader_connection, blobs, &ingest.store);
-    tasks.spawn(proofs.clone().maintain_proofs());
-    let rejoiner = Arc::new(Rejoiner {
-        proofs,
-        history: history.clone(),
-        node: node.clone(),
-        replica: replica.clone(),
-        applied: applied.clone(),
-        leader_connection: leader_connection.clone(),
-        signer: signer.clone(),
-        blobs: blobs.clone(),
-    });
-    let key_generator = Arc::new(SubsetKeyGenerator {
-        node: node.clone(),
-        replica: replica.clone(),
-        applied: applied.clone(),
-        signer: signer.clone(),
-    });
-    tasks.spawn_fallible(rejoiner.maintain_vote());
-    tasks.spawn(key_generator.offer_subset_keys());
-    tasks.spawn(fallback_verifier::supervise_fallback_verifier(
-        node.clone(),
-        leader_connection.clone(),
-    ));
-}
-
-/// Adds the RPCs of banks and operators.
-fn add_client_routes(
-    router: Router,
-    components: &Components,
-    intake: Arc<Intake>,
-    status: Arc<StatusReporter>,
-) -> Router {
-    let Components {
-        node,
-        replica,
-        leader_connection,
-        signer,
-        signatures,
-        distributor,
-        blobs,
-        ..
-    } = components;
-    let applied = &replica.applied;
-    let round_reads = Arc::new(RoundReads {
-        node: node.clone(),
-        replica: replica.clone(),
-        signatures: signatures.clone(),
-    });
-    let delivery = Arc::new(BankDelivery {
-        node: node.clone(),
-        round_reads: round_reads.clone(),
-        distributor: distributor.clone(),
-        blobs: blobs.clone(),
-    });
-    let revocation_api = Arc::new(RevocationApi {
-        history: status.history.clone(),
-        node: node.clone(),
-        replica: replica.clone(),
-    });
-    let operator_api = Arc::new(OperatorApi {
-        proposals: proposals::ProposalStore::open(node, applied, signer.clone()),
-        node: node.clone(),
-        replica: replica.clone(),
-        applied: applied.clone(),
-        leader_connection: leader_connection.clone(),
-        signer: signer.clone(),
-        blobs: blobs.clone(),
-        status,
-    });
-    let router = revocation_api.add_routes(delivery.add_routes(intake.add_routes(router)));
-    let refusal_relay = Arc::new(RefusalRelay {
-        node: node.clone(),
-        replica: replica.clone(),
-    });
-    let router = refusal_relay.add_routes(router);
-    let bank_api = Arc::new(BankApi {
-        replica: replica.clone(),
-        applied: applied.clone(),
-        leader_connection: leader_connection.clone(),
-        distributor: distributor.clone(),
-        blobs: blobs.clone(),
-        round_reads,
-        intake,
-        roster_index: Default::default(),
-    });
-    operator_api.add_routes(bank_api.add_routes(router))
-}
-
-/// Creates the components that take a round from its acceptances to its result.
-fn create_finalizer(
-    node: &Arc<Node>,
-    replica: &Arc<Replica>,
-    leader_connection: &Arc<LeaderConnection>,
-    signer: &LocalSigner,
-) -> anyhow::Result<FinalizerDriver> {
-    let applied = &replica.applied;
-    let blobs = BlobStore::open(node.clone(), replica.clone(), leader_connection.clone())?;
-    let components = Components {
-        node: node.clone(),
-        replica: replica.clone(),
-        leader_connection: leader_connection.clone(),
-        signer: signer.clone(),
-        signatures: OwnSignatures::new(
-            signer.run_step(|signer, _| Ok(signer.get_first_unsigned_round()))?,
-        ),
-        folds: FoldStore::open(
-            node.sum_client.clone(),
-            replica.clone(),
-            leader_connection.clone(),
-            blobs.clone(),
-        )?,
-        mask_sums: MaskSums::new(node.clone(), applied.clone(), signer.clone()),
-        distributor: ResultDistributor::new(
-            node.clone(),
-            applied.clone(),
-            leader_connection.clone(),
-            blobs.clone(),
-        ),
-        blobs,
-    };
-    Ok(FinalizerDriver {
-        components,
-        audit_failures: watch::Sender::default(),
-    })
-}
-
-/// Starts the tasks of `finalizer` and of its components, and adds their routes.
-fn start_finalizer(router: Router, finalizer: FinalizerDriver, tasks: &mut Tasks) -> Router {
-    let Components {
-        signatures,
-        blobs,
-        folds,
-        mask_sums,
-        distributor,
-        ..
-    } = &finalizer.components;
-    tasks.spawn(blobs.clone().maintain_blobs());
-    tasks.spawn(folds.clone().delete_superseded());
-    tasks.spawn(mask_sums.clone().sum_rounds());
-    tasks.spawn(distributor.clone().push_certificates());
-    let router = (signatures.add_routes(router))
-        .route(blobs, BlobStore::handle_store)
-        .route(folds, FoldStore::handle_store)
-        .route(mask_sums, MaskSums::encrypt_sum)
-        .route(mask_sums, MaskSums::release_sum)
-        .route(distributor, ResultDistributor::handle_push);
-    tasks.spawn(finalizer.finalize_rounds());
-    router
 }

@@ -35,7 +35,7 @@ pub(super) async fn load_model(
     api.replica.catch_up().await?;
     if api
         .applied
-        .read()
+        .read_cluster()
         .find_operation(order.statement.id)
         .is_some()
     {
@@ -44,7 +44,8 @@ pub(super) async fn load_model(
     if let Some(refusal) = api.refuse_unauthorized(&order) {
         return Ok(refusal);
     }
-    if let Operation::Promote(promotion) = &order.statement.operation
+    let (_, operation) = order.statement.operation.split_task();
+    if let Operation::Promote(promotion) = operation
         && let Err(error) = api.applied.read().check_promotion(promotion)
     {
         return Ok(OrderOutcome::Refused(error.to_string()));
@@ -82,7 +83,7 @@ pub(super) async fn load_model(
         Err(error) => return Ok(OrderOutcome::Refused(error.to_string())),
     };
     // A rollback and a promotion have the profile that was certified with the model, which its bytes do not determine.
-    let dimension = match order.statement.operation {
+    let dimension = match *operation {
         Operation::LoadModel { dimension, .. } => dimension,
         Operation::ReplaceModel(change) => {
             if let Some(round) = change.source_round {

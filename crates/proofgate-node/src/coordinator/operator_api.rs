@@ -21,8 +21,8 @@ use tokio::time::{sleep, timeout};
 use super::{
     blobs::BlobStore,
     proposals::{ProposalStore, get_unix_time_s},
-    signing::LocalSigner,
     status::StatusReporter,
+    task_signers::TaskSigners,
 };
 use crate::{
     leader_connection::LeaderConnection,
@@ -36,7 +36,9 @@ pub(super) struct OperatorApi {
     pub replica: Arc<Replica>,
     pub applied: Arc<AppliedState>,
     pub leader_connection: Arc<LeaderConnection>,
-    pub signer: LocalSigner,
+    /// The replica of the default task, which logs all orders.
+    pub cluster: Arc<Replica>,
+    pub signers: Arc<TaskSigners>,
     pub blobs: Arc<BlobStore>,
     pub proposals: Arc<ProposalStore>,
     pub status: Arc<StatusReporter>,
@@ -69,8 +71,20 @@ async fn list_revoked_coordinators(
     Ok(api.applied.read().list_revoked_coordinators().collect())
 }
 
-async fn get_status(api: Arc<OperatorApi>, _: Peer, _: GetStatus) -> Result<ClusterStatus, Status> {
-    Ok(api.status.get_status())
+async fn get_status(
+    api: Arc<OperatorApi>,
+    peer: Peer,
+    _: GetStatus,
+) -> Result<ClusterStatus, Status> {
+    let (mut status, may_read) = (api.status.get_status(), create_task_filter(&api, &peer));
+    (status.alarms).retain(|alarm| alarm.task.as_deref().is_none_or(&may_read));
+    Ok(status)
+}
+
+/// Returns a function that tells whether the operator `peer` may read the task with a name.
+fn create_task_filter(api: &OperatorApi, peer: &Peer) -> impl Fn(&str) -> bool + use<> {
+    let grant = api.applied.read().operator_chain.get_grant(peer.principal);
+    move |name| grant.as_ref().is_none_or(|grant| grant.covers_task(name))
 }
 
 async fn get_chain_head(
@@ -93,7 +107,11 @@ async fn find_order(
         .iter()
         .any(|order| order.statement.id == id);
     api.replica.sync_applied().await?;
-    api.signer.confirm_orders(committee_version).await?;
+    api.signers
+        .default
+        .confirm_orders(committee_version)
+        .await?;
+    api.signers.record_orders().await?;
     Ok(is_applied && !crate::failpoint::trigger("find_order"))
 }
 
@@ -106,7 +124,7 @@ async fn list_orders(
         return Ok(Vec::new());
     }
     api.replica.catch_up().await?;
-    Ok(api.applied.read().operator_chain.get_orders().to_vec())
+    Ok(api.applied.read().operator_chain.list_public_orders())
 }
 
 /// Until the upgrade, only the caller's certificate shows that it is an operator, as in version 1.
@@ -134,7 +152,7 @@ async fn sign_charter(
     Ok(api.node.sign(charter))
 }
 
-async fn operate(
+pub(super) async fn operate(
     api: Arc<OperatorApi>,
     _: Peer,
     Operate(order): Operate,
@@ -145,17 +163,18 @@ async fn operate(
     api.replica.catch_up().await?;
     let is_new = api
         .applied
-        .read()
+        .read_cluster()
         .find_operation(order.statement.id)
         .is_none();
+    let (_, operation) = order.statement.operation.split_task();
     if let Some(refusal) = api.refuse_unauthorized(&order) {
         return Ok(refusal);
     }
-    if is_new && let Err(error) = (api.check_availability(&order.statement.operation)).await {
+    if is_new && let Err(error) = (api.check_availability(operation)).await {
         return Ok(OrderOutcome::Refused(error.to_string()));
     }
     // Release 0.2 drops the settings that it does not know, and signs the rest.
-    if let Operation::Configure(settings) = &order.statement.operation
+    if let Operation::Configure(settings) = operation
         && is_new
         && settings.training.version.is_none()
         && api.applied.read().settings.training.version.is_some()
@@ -166,7 +185,7 @@ async fn operate(
     }
     let floor = api.node.consortium.get_class_floor();
     // The signers would announce no further round.
-    if let Operation::SetSizes(Some(BankSizes { class_floor, .. })) = order.statement.operation
+    if let Operation::SetSizes(Some(BankSizes { class_floor, .. })) = *operation
         && is_new
         && class_floor < floor
     {
@@ -175,10 +194,7 @@ async fn operate(
             api.node.principal.id
         )));
     }
-    match (
-        log_order(&api, order.clone()).await?,
-        &order.statement.operation,
-    ) {
+    match (log_order(&api, order.clone()).await?, operation) {
         (OrderOutcome::Applied, &Operation::Abort { round, .. }) => {
             wait_for_abort(&api, round).await
         }
@@ -198,7 +214,7 @@ async fn operate(
 async fn wait_for_exclusions(api: &OperatorApi) {
     let (connection, version) = (
         &api.leader_connection,
-        api.applied.read().get_exclusions_version(),
+        api.applied.read_cluster().get_exclusions_version(),
     );
     while connection.get_state().view.exclusions_version < version {
         connection.end_quiet_interval();
@@ -223,9 +239,9 @@ pub(super) async fn log_order(
 ) -> Result<OrderOutcome, Status> {
     let (id, operator) = (order.statement.id, order.signer);
     let command = Command::from_order(order);
-    let checked = api.applied.read().check_command(&command);
+    let checked = api.applied.read_cluster().check_command(&command);
     match checked {
-        Ok(()) => _ = api.replica.propose([command]).await?,
+        Ok(()) => _ = api.cluster.propose([command]).await?,
         Err(Violation::UnknownSigner(_)) => {
             return Ok(OrderOutcome::Refused(format!(
                 "the key of {operator} is not pinned; an admin must run `proofgate operator add-operator`"
@@ -233,7 +249,7 @@ pub(super) async fn log_order(
         }
         Err(violation) => return Ok(OrderOutcome::Refused(violation.to_string())),
     }
-    let state = api.applied.read();
+    let state = api.applied.read_cluster();
     let Some(record) = state.find_operation(id) else {
         return Ok(OrderOutcome::Superseded);
     };
@@ -244,11 +260,22 @@ pub(super) async fn log_order(
 
 async fn get_administration(
     api: Arc<OperatorApi>,
-    _: Peer,
+    peer: Peer,
     _: GetAdministration,
 ) -> Result<Administration, Status> {
     api.replica.catch_up().await?;
-    let mut administration = Administration::from(&*api.applied.read());
+    let may_read = create_task_filter(&api, &peer);
+    let mut administration = {
+        let cluster = api.applied.read_cluster();
+        let state = cluster
+            .find_task(api.node.consortium.get_task_id())
+            .unwrap_or(&cluster);
+        Administration {
+            operations: cluster.list_task_records(state),
+            ..state.into()
+        }
+    };
+    (administration.operations).retain(|record| record.task.as_deref().is_none_or(&may_read));
     if crate::failpoint::trigger("false_settings") {
         administration.settings.retained_rounds = 1;
     }
@@ -256,14 +283,17 @@ async fn get_administration(
 }
 
 impl OperatorApi {
-    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+    /// Adds the RPCs that concern the whole cluster, except for those that carry an order.
+    pub fn add_shared_routes(self: &Arc<Self>, router: Router) -> Router {
         (self.proposals.add_routes(router))
-            .route(self, get_chain_head)
             .route(self, find_order)
-            .route(self, list_orders)
             .route(self, sign_charter)
-            .route(self, operate)
-            .route_upload(self, super::model_orders::load_model)
+    }
+
+    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+        router
+            .route(self, get_chain_head)
+            .route(self, list_orders)
             .route(self, super::retained::get_retained)
             .route(self, super::promotions::get_promotion)
             .route(self, get_administration)
@@ -278,7 +308,7 @@ impl OperatorApi {
     pub fn refuse_unauthorized(&self, order: &Signed<Order>) -> Option<OrderOutcome> {
         let (operator, statement) = (order.signer, &order.statement);
         let blocking_id = self.proposals.find_blocking_proposal(operator);
-        let state = self.applied.read();
+        let state = self.applied.read_cluster();
         if state.find_operation(statement.id).is_some() {
             return None;
         }

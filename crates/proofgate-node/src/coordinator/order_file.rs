@@ -9,11 +9,12 @@ use std::{
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
-use proofgate_core::{Digest, encoding, signer::OrderRecord};
+use proofgate_core::{Digest, TaskId, encoding, signer::OrderRecord};
 
 use crate::{
     failpoint,
     files::{sync_parent, write_durably},
+    node::Node,
     raft::verify_checksum,
 };
 
@@ -31,12 +32,11 @@ pub(super) struct OrderFile {
 impl OrderFile {
     /// Reads the file. A key that has never had a signer has confirmed no order, and gets an empty record. A damaged
     /// file counts as none: the log fills it again, and until then an eviction does not rely on this coordinator.
-    pub fn open(
-        identity_directory: &Path,
-        cluster_id: Digest,
-        is_new_key: bool,
-    ) -> anyhow::Result<Self> {
-        let path = identity_directory.join(ORDER_FILE_NAME);
+    pub fn open(node: &Node, is_new_key: bool) -> anyhow::Result<Self> {
+        let (path, cluster_id) = (
+            get_record_path(node, ORDER_FILE_NAME, node.consortium.task),
+            node.consortium.cluster_id,
+        );
         let load = || {
             if is_new_key && !path.try_exists()? {
                 write_record(&path, &OrderRecord::default())?;
@@ -96,12 +96,18 @@ impl OrderFile {
     }
 }
 
+/// Returns the path of the record `file_name` of `task`, where `None` is the default task.
+pub(super) fn get_record_path(node: &Node, file_name: &str, task: Option<TaskId>) -> PathBuf {
+    let path = node.config.identity_directory.join(file_name);
+    task.map_or(path.clone(), |task| path.with_extension(task.to_string()))
+}
+
 /// Decodes what follows the checksum in the file.
 pub(super) fn decode_order_record(payload: &[u8]) -> anyhow::Result<Arc<OrderRecord>> {
     Ok(encoding::decode_versioned(FORMAT_VERSION, payload)?)
 }
 
-fn write_record(path: &Path, record: &OrderRecord) -> io::Result<()> {
+pub(super) fn write_record(path: &Path, record: &OrderRecord) -> io::Result<()> {
     let payload = encoding::encode_versioned(FORMAT_VERSION, record);
     write_durably(path, &[&Digest::compute(&payload).0, &payload])
 }

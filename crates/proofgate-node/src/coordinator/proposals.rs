@@ -35,7 +35,7 @@ pub(super) fn get_unix_time_s() -> u64 {
 
 /// Reads the file. The other coordinators have the same proposals, so an unreadable one counts as empty.
 fn read_pool(node: &Node) -> ProposalPool {
-    let path = node.config.data_directory.join(FILE_NAME);
+    let path = node.get_cluster_directory().join(FILE_NAME);
     let read_file = || match path.try_exists()? {
         true => anyhow::Ok(encoding::decode_versioned(
             FORMAT_VERSION,
@@ -52,7 +52,7 @@ fn read_pool(node: &Node) -> ProposalPool {
 /// Lists the blobs of the models that open proposals name. Approvals can take days, and a round expires in hours.
 pub(super) fn list_proposed_blobs(node: &Node, applied: &AppliedState) -> Vec<Digest> {
     let mut pool = read_pool(node);
-    pool.remove_closed(applied.read().get_authority(), get_unix_time_s());
+    pool.remove_closed(applied.read_cluster().get_authority(), get_unix_time_s());
     let operations = pool.list_proposals().flat_map(|it| &it.operations);
     let blobs = (operations.filter_map(Operation::find_model)).flat_map(|it| it.list_blobs());
     blobs.map(|blob| blob.hash).collect()
@@ -92,7 +92,7 @@ impl ProposalStore {
                 ..Transcript::default()
             }
         };
-        ClusterState::restore(&self.node.consortium, &[&transcript])
+        ClusterState::restore_view(&self.node.consortium, &[&transcript])
     }
 
     async fn add_proposal(
@@ -130,9 +130,20 @@ impl ProposalStore {
             check_operator(&state, &peer, OperatorRole::Auditor)?;
             let mut pool = self.pool.lock().clone();
             pool.remove_closed(state.get_authority(), get_unix_time_s());
+            let (mut transcript, mut proposals) = (
+                state.to_transcript(false),
+                Vec::from_iter(pool.list_proposals().cloned()),
+            );
+            if (state.operator_chain.get_grant(peer.principal)).is_some_and(|it| it.tasks.is_some())
+            {
+                transcript.orders = state.operator_chain.list_public_orders();
+                proposals.retain(|proposal| {
+                    (proposal.operations.iter()).all(|it| it.split_task().0.is_none())
+                });
+            }
             Ok(ProposalList {
-                transcript: state.to_transcript(false),
-                proposals: pool.list_proposals().cloned().collect(),
+                transcript,
+                proposals,
             })
         };
         run_blocking(list).await

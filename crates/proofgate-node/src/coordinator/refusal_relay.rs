@@ -61,7 +61,7 @@ pub(super) fn sign_refusal(
     refusal: Refusal,
 ) -> Option<Signed<RefusalNotice>> {
     let notice = RefusalNotice {
-        cluster_id: node.consortium.cluster_id,
+        cluster_id: state.get_task().to_cluster_id(),
         round: header.round,
         bank: header.bank,
         subject: header.compute_id().digest,

@@ -4,7 +4,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
-use futures::FutureExt;
+use futures::{FutureExt, future::join_all};
 use proofgate_core::{
     Member, PublicKey,
     retention::Retention,
@@ -15,10 +15,12 @@ use proofgate_proto::get_endpoint;
 use proofgate_transport::{Code, Peer, Status};
 use tokio::time::{sleep, timeout};
 
-use super::{blobs::BlobStore, proof_copies::ProofCopier, signing::LocalSigner};
+use super::{
+    signing::LocalSigner,
+    task::{RunningTask, RunningTasks},
+};
 use crate::{
     failpoint,
-    history::History,
     leader_connection::{LeaderConnection, ReceivedView},
     node::Node,
     raft::{AppliedState, Replica},
@@ -33,9 +35,7 @@ pub(super) struct Rejoiner {
     pub applied: Arc<AppliedState>,
     pub leader_connection: Arc<LeaderConnection>,
     pub signer: LocalSigner,
-    pub blobs: Arc<BlobStore>,
-    pub proofs: Arc<ProofCopier>,
-    pub history: Arc<History>,
+    pub tasks: RunningTasks,
 }
 
 pub(super) async fn handle_committee_changes(
@@ -47,7 +47,10 @@ pub(super) async fn handle_committee_changes(
     Ok(CommitteeNews {
         changes: state.committees.get_changes_after(version).to_vec(),
         revoked: state.list_revoked_coordinators().collect(),
-        retentions: [(state.get_task(), Retention::from(&*state))].into(),
+        retentions: state
+            .list_tasks()
+            .map(|task| (task.get_task(), Retention::from(task)))
+            .collect(),
         raft_id: Some(raft_id),
     })
 }
@@ -99,6 +102,25 @@ impl Rejoiner {
         }
     }
 
+    /// Returns whether this disk has the orders, the models and the proofs of every task. It does without those of a
+    /// finished task that no member can deliver.
+    async fn restore_tasks(&self, tasks: &[Arc<RunningTask>]) -> bool {
+        for task in tasks {
+            if let Err(status) = task.restore_data().await
+                && !task.applied.read().operator_chain.is_task_finished()
+            {
+                let name = task.applied.read().get_task_name().to_owned();
+                tracing::warn!(
+                    task = name,
+                    cause = status.message(),
+                    "cannot restore the data of the task yet"
+                );
+                return false;
+            }
+        }
+        tasks.len() == self.applied.read().list_tasks().count()
+    }
+
     /// Takes this disk one step closer to a vote. Fails only if the coordinator has the wrong keys.
     async fn request_vote(&self) -> anyhow::Result<()> {
         let has_log = self.applied.get_index() > 0
@@ -133,19 +155,32 @@ impl Rejoiner {
         if has_log && is_newcomer && !is_awaited {
             return Ok(());
         }
-        let has_caught_up = has_log
-            && self.signer.record_orders().await.is_ok()
-            && self.blobs.restore_blobs(u64::MAX).await.is_ok()
-            && self.proofs.restore_proofs().await.is_ok();
+        // A newcomer gets its vote once every task has handed over to it.
+        let awaits_task = (self.applied.read().find_lagging_task()).is_some_and(|task| {
+            task.committees
+                .get_latest()
+                .find_member(self.node.get_coordinator_id())
+                .is_none()
+        });
+        if has_log && awaits_task {
+            sleep(PROBE_TIMEOUT).await;
+            return Ok(());
+        }
+        let tasks = self.tasks.list_tasks();
+        let has_caught_up = has_log && self.restore_tasks(&tasks).await;
         // A committee can wait for its newcomer. One with a lost disk needs the vote more than the history.
-        let has_history = has_caught_up && self.history.restore_records().await;
+        let has_history = has_caught_up
+            && join_all(tasks.iter().map(|task| task.history.restore_records()))
+                .await
+                .into_iter()
+                .all(|is_restored| is_restored);
         let result = if has_caught_up && is_awaited {
             if !has_history {
                 tracing::warn!("cannot join yet: fewer than two members have sent their history");
                 sleep(PROBE_TIMEOUT).await;
                 return Ok(());
             }
-            self.history.wait_until_saved().await;
+            join_all(tasks.iter().map(|task| task.history.wait_until_saved())).await;
             failpoint::wait_while_armed("report_ready").await;
             let cluster_id = self.node.consortium.cluster_id;
             let command = Command::ReportReady(self.node.sign(Readiness { cluster_id }));

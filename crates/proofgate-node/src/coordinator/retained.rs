@@ -3,7 +3,10 @@
 
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
-use proofgate_core::{BlobRef, state::Transcript};
+use proofgate_core::{
+    BlobRef,
+    state::{OperatorChain, Transcript},
+};
 use proofgate_proto::operator::{GetRetained, Retained};
 use proofgate_transport::{Peer, Status};
 
@@ -35,17 +38,12 @@ pub(super) async fn get_retained(
 }
 
 pub(super) async fn describe_retained(
-    node: &Node,
+    node: &Arc<Node>,
     applied: &AppliedState,
     has_blob: impl Fn(BlobRef) -> bool + Send + 'static,
 ) -> Retained {
-    let identity_directory = node.config.identity_directory.clone();
-    let cluster_id = node.consortium.cluster_id;
-    let read_record = move || {
-        OrderFile::open(&identity_directory, cluster_id, false)
-            .ok()?
-            .get_stored()
-    };
+    let node = node.clone();
+    let read_record = move || OrderFile::open(&node, false).ok()?.get_stored();
     let order_record = run_blocking(read_record).await;
     let (mut transcript, public_blobs, restorable) = {
         let state = applied.read();
@@ -53,6 +51,10 @@ pub(super) async fn describe_retained(
         if let Some(record) = order_record.filter(|it| !it.is_covered_by(&state.operator_chain)) {
             transcript.orders = record.get_orders().to_vec();
         }
+        let task = applied.get_further_task();
+        transcript.orders = OperatorChain::from_unverified(transcript.orders)
+            .to_view(task)
+            .list_public_orders();
         let find_state = |round| Some((round, state.get_certificate(round)?.statement.state));
         (
             transcript,

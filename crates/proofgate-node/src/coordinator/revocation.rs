@@ -46,7 +46,11 @@ async fn sign_revocation(
 ) -> Result<Option<Signed<RefusalNotice>>, Status> {
     api.replica.catch_up().await?;
     let (node, bank) = (&api.node, BankId(peer.principal.id));
-    let notice = RefusalNotice::from_revocation(node.consortium.cluster_id, bank, peer.public_key);
+    let notice = RefusalNotice::from_revocation(
+        node.consortium.get_task_id().to_cluster_id(),
+        bank,
+        peer.public_key,
+    );
     let is_revoked = has_former_key(&api.replica.applied.read(), &peer);
     Ok(is_revoked.then(|| node.sign(notice)))
 }

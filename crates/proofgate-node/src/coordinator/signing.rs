@@ -17,7 +17,7 @@ use anyhow::{Context, ensure};
 use ed25519_dalek::Signature;
 use parking_lot::Mutex;
 use proofgate_core::{
-    Committee, CoordinatorId, Principal, PublicKey, Signed,
+    Committee, CoordinatorId, Principal, PublicKey, Signed, TaskId,
     closing::RoundPacer,
     recovery::SealHistory,
     signer::{Denial, OrderRecord, Record, RecordSummary, Signer, SignerKeys, SubsetKey, Unsynced},
@@ -30,7 +30,7 @@ use proofgate_transport::{Peer, Router, Status};
 use tokio::time::sleep;
 use zeroize::Zeroizing;
 
-use super::order_file::{ORDER_FILE_NAME, OrderFile};
+use super::order_file::{ORDER_FILE_NAME, OrderFile, get_record_path, write_record};
 use crate::{
     failpoint,
     files::write_durably,
@@ -104,7 +104,7 @@ impl StoredSigner {
         let directory = &node.config.identity_directory;
         let (key_path, path) = (
             directory.join(KEY_FILE_NAME),
-            directory.join(RECORD_FILE_NAME),
+            get_record_path(node, RECORD_FILE_NAME, node.consortium.task),
         );
         let (wrapping_key, has_record) = read_key(&key_path)?;
         let advice = format!(
@@ -117,7 +117,7 @@ impl StoredSigner {
             write_durably(&path, &[&Record::default().encode()])
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
-        let order_file = OrderFile::open(directory, node.consortium.cluster_id, !has_record)?;
+        let order_file = OrderFile::open(node, !has_record)?;
         if !has_record {
             write_key(&key_path, RECORDED_KEY_PREFIX, &wrapping_key)?;
         }
@@ -177,6 +177,22 @@ impl StoredSigner {
         record.filter(|record| !self.order_file.is_stored(record))
     }
 
+    /// Creates the empty records of `task`, unless the stored order record has its creation: a missing one is then lost.
+    /// The caller has the write turn of the default task.
+    fn create_task_records(&self, node: &Node, task: TaskId) -> io::Result<()> {
+        let path = get_record_path(node, RECORD_FILE_NAME, Some(task));
+        let is_recorded =
+            (self.order_file.get_stored()).is_some_and(|it| it.list_tasks().any(|id| id == task));
+        if is_recorded || path.try_exists()? {
+            return Ok(());
+        }
+        write_record(
+            &get_record_path(node, ORDER_FILE_NAME, Some(task)),
+            &OrderRecord::default(),
+        )?;
+        write_durably(&path, &[&Record::default().encode()])
+    }
+
     fn store_record(&self, revision: u64, record: &Record) -> io::Result<()> {
         let mut synced_revision = self.synced_revision.lock();
         if *synced_revision < Some(revision) {
@@ -234,6 +250,10 @@ impl LocalSigner {
 
     pub fn get_wrapping_key(&self) -> PublicKey {
         self.stored.wrapping_key
+    }
+
+    pub fn get_node(&self) -> &Arc<Node> {
+        &self.node
     }
 
     pub fn summarize_record(&self) -> RecordSummary {
@@ -316,11 +336,33 @@ impl LocalSigner {
             return Ok(());
         }
         let turn = stored.write_turn.clone().lock_owned().await;
+        let node = self.node.clone();
         let sync = move || {
-            let (_turn, record) = (turn, stored.find_unsynced_orders());
-            record.map_or(Ok(()), |record| stored.order_file.store_record(record))
+            let (_turn, Some(record)) = (turn, stored.find_unsynced_orders()) else {
+                return Ok(());
+            };
+            (record
+                .list_tasks()
+                .filter(|_| node.consortium.task.is_none()))
+            .try_for_each(|task| stored.create_task_records(&node, task))?;
+            stored.order_file.store_record(record)
         };
         (run_blocking(sync).await).map_err(|error| self.report_write_error(ORDER_FILE_NAME, error))
+    }
+
+    /// Opens the signer of the further task of `node`, and first creates its records if the task is new here.
+    pub async fn open_task(&self, node: Arc<Node>) -> anyhow::Result<StoredSigner> {
+        let (stored, turn) = (
+            self.stored.clone(),
+            self.stored.write_turn.clone().lock_owned().await,
+        );
+        run_blocking(move || {
+            let _turn = turn;
+            (stored.create_task_records(&node, node.consortium.get_task_id()))
+                .context("cannot create the signer's records")?;
+            StoredSigner::open(&node)
+        })
+        .await
     }
 
     async fn rewrite_order_record(

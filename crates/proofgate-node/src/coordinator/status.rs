@@ -45,6 +45,9 @@ impl ClusterSource for StatusReporter {
         let view_age_s = (received.received_at).map_or(0, |time| time.elapsed().as_secs() as u32);
         let remote_alarms = (view.alarms.iter())
             .filter(|alarm| alarm.node != self.node.principal)
+            .filter(|alarm| {
+                state.is_default_task() || alarm.task.as_deref() == Some(state.get_task_name())
+            })
             .map(|alarm| Alarm {
                 age_s: alarm.age_s.saturating_add(view_age_s),
                 ..alarm.clone()
@@ -104,6 +107,12 @@ impl ClusterSource for StatusReporter {
                     &state,
                 ))
                 .chain(find_metric_alarm(self.node.principal, &state))
+                .chain(
+                    state
+                        .tasks
+                        .values()
+                        .filter_map(|task| find_metric_alarm(self.node.principal, task)),
+                )
                 .chain(remote_alarms)
                 .collect(),
             leader_silence_ms: (!has_leader).then(|| {
@@ -196,5 +205,9 @@ fn find_metric_alarm(coordinator: Principal, state: &ClusterState) -> Option<Ala
         kind: "metric_worsened".into(),
         message: parts.join("; "),
         age_s: 0,
+        task: state
+            .operator_chain
+            .find_task()
+            .map(|task| task.name.clone()),
     })
 }

@@ -1,7 +1,7 @@
 //! What a suspended coordinator serves of the certified rounds, so that they can be exported if its eviction
 //! never completes. It cannot know what is latest or absent, and so asks the caller to retry instead.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use proofgate_core::{Certificate, Endorsed};
@@ -12,10 +12,13 @@ use proofgate_proto::{
     get_endpoint,
     operator::{GetRetained, Retained, SUSPENSION_CAUSE},
 };
-use proofgate_transport::{DownloadChunks, Peer, Router, Status};
+use proofgate_transport::{DownloadChunks, Peer, Router, Status, TaskRouters};
 use tokio::sync::Semaphore;
 
-use super::{blob_files::BlobFiles, retained::describe_retained};
+use super::{
+    access::AccessGuard, blob_files::BlobFiles, retained::describe_retained,
+    task_signers::TaskSigners,
+};
 use crate::{
     ingest::open_stored_bodies,
     node::{Node, run_blocking, to_retry},
@@ -26,7 +29,7 @@ use crate::{
 const PAGE_CERTIFICATE_COUNT: usize = 3;
 const MAX_PROOF_READERS: usize = 4;
 
-pub(super) struct SuspendedReads {
+struct SuspendedReads {
     node: Arc<Node>,
     applied: Arc<AppliedState>,
     files: Arc<BlobFiles>,
@@ -34,20 +37,68 @@ pub(super) struct SuspendedReads {
     proof_readers: Arc<Semaphore>,
 }
 
+/// Opens the signer of each task, and returns the routes of their reads. A task that fails here keeps no eviction from completing.
+pub(super) async fn open_suspended_tasks(
+    node: &Arc<Node>,
+    applied: &Arc<AppliedState>,
+    signers: &TaskSigners,
+) -> anyhow::Result<TaskRouters> {
+    let (routers, stores) = (TaskRouters::default(), open_stored_bodies(node)?);
+    let add_task = async |node: &Arc<Node>, applied: &Arc<AppliedState>| {
+        let bodies = stores.open_store(node.consortium.get_task_id()).await?;
+        let router = SuspendedReads::open(node, applied, bodies)?.add_routes(Router::new());
+        let guard = AccessGuard {
+            applied: applied.clone(),
+            committees: node.consortium.to_chain()?,
+            sources: None,
+        };
+        routers.insert(node.consortium.task, guard.add_to(router));
+        anyhow::Ok(())
+    };
+    add_task(node, applied).await?;
+    // After a lost disk, only the order record names the tasks.
+    let mut tasks = BTreeSet::from_iter(applied.read().tasks.keys().copied());
+    tasks.extend(
+        signers
+            .default
+            .summarize_record()
+            .order_record
+            .iter()
+            .flat_map(|it| it.list_tasks()),
+    );
+    for task in tasks {
+        let open = async {
+            let signer = signers.open_frozen(Some(task)).await?;
+            match applied.find_task(task) {
+                Some(applied) => add_task(signer.get_node(), &applied).await,
+                None => Ok(()),
+            }
+        };
+        if let Err(error) = open.await {
+            tracing::warn!("cannot open task {task:.8}: {error:#}");
+        }
+    }
+    Ok(routers)
+}
+
 impl SuspendedReads {
-    pub fn open(node: &Arc<Node>, applied: &Arc<AppliedState>) -> anyhow::Result<Arc<Self>> {
+    fn open(
+        node: &Arc<Node>,
+        applied: &Arc<AppliedState>,
+        bodies: Arc<BodyStore>,
+    ) -> anyhow::Result<Arc<Self>> {
         let monitor = node.monitor.clone();
         let raise_alarm = move |message| monitor.raise_alarm("corrupt_blob", message);
         Ok(Arc::new(Self {
             node: node.clone(),
             applied: applied.clone(),
             files: BlobFiles::open(&node.config.data_directory, raise_alarm)?,
-            bodies: open_stored_bodies(node)?,
+            bodies,
             proof_readers: Semaphore::new(MAX_PROOF_READERS).into(),
         }))
     }
 
-    pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
+    fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         router
             .route(self, Self::get_retained)
             .route(self, Self::list_certificates)

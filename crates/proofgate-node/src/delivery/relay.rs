@@ -49,7 +49,7 @@ impl Relay {
         leader_connection: &Arc<LeaderConnection>,
     ) -> Router {
         let relay = Arc::new(Self {
-            task: node.consortium.get_default_task(),
+            task: node.consortium.get_task_id(),
             node: node.clone(),
             leader_connection: leader_connection.clone(),
             blobs: BlobCache::default(),

@@ -104,7 +104,7 @@ impl History {
                     true => {
                         &received
                             .view
-                            .get_task(self.node.consortium.get_default_task())
+                            .get_task(self.node.consortium.get_task_id())
                             .waits[..]
                     }
                     false => &[RoundWait::Leader],

@@ -3,7 +3,7 @@
 //! A body counts only once its header is in the log. Its bytes may flow earlier, if the log would take that
 //! header now, so that neither a commit nor an election delays them. A bank has `MAX_ATTEMPTS` such uploads.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use proofgate_core::{
     state::{Attempt, AttemptStatus, ClusterState, Holder, Round},
@@ -35,10 +35,11 @@ pub(crate) fn needs_upload(round: &Round, attempt: &Attempt, view: &View) -> boo
 
 /// Checks `request` against the log of `replica`, and waits briefly for a header that it lacks.
 pub(crate) async fn check_admission(
-    replica: &Replica,
+    replica: &Arc<Replica>,
     leader_connection: &LeaderConnection,
     request: &AdmitUpload,
 ) -> Result<Admission, Status> {
+    let replica = replica.get_task(request.header.statement.get_round_id().task)?;
     let check = |state: &ClusterState| {
         decide_admission(state, &leader_connection.get_state().view, request)
     };

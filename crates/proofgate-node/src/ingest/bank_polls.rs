@@ -26,7 +26,8 @@ impl BankPolls {
     pub(super) fn list_polls(&self, state: &ClusterState) -> Vec<BankPoll> {
         let mut polls = self.0.lock();
         polls.retain(|&id, _| {
-            let attempt = (state.round.as_ref()).and_then(|round| round.ledger.find_attempt(id));
+            let attempt =
+                (state.list_tasks()).find_map(|task| task.round.as_ref()?.ledger.find_attempt(id));
             attempt.is_some_and(|it| it.status == AttemptStatus::Pending && it.holders.is_empty())
         });
         (polls.iter())

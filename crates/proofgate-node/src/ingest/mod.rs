@@ -15,6 +15,7 @@ mod read_monitor;
 mod reads;
 mod replication;
 mod reports;
+mod task_routes;
 mod transfers;
 mod unreachable;
 mod upload;
@@ -28,10 +29,10 @@ use std::{
 };
 
 use anyhow::Context;
-use proofgate_core::{Role, RoundId, flow::PARTNER_DELAY_WINDOW};
+use proofgate_core::{Role, RoundId, TaskId, flow::PARTNER_DELAY_WINDOW};
 use proofgate_dataplane::body::{BodyStore, RoundBodies, TaskStores};
-use proofgate_proto::MIB;
-use proofgate_transport::{Router, Status};
+use proofgate_proto::{MIB, bank::ReadProof};
+use proofgate_transport::{Router, Status, TaskRouters};
 use tokio::{sync::Semaphore, time::Instant};
 
 pub(crate) use self::{
@@ -55,7 +56,6 @@ use self::{
 };
 use crate::{
     claim_client::ClaimClient,
-    delivery::Relay,
     files::{prepare_directory, retry_while_full},
     leader_connection::LeaderConnection,
     longest_duration::LongestDuration,
@@ -78,11 +78,11 @@ pub async fn run_ingest(config_path: &Path) -> anyhow::Result<()> {
     let address = node.config.get_advertised_address()?;
     let ingest = Ingest::start(&node, &leader_connection, Some(address), &mut tasks)?;
     let probes = BankRuntimeProbes::default();
-    let router = Relay::add_routes(
-        ingest.add_routes(probes.add_tasks(Router::new())),
-        &node,
-        &leader_connection,
-    );
+    let task_routers = TaskRouters::default();
+    let router = ingest
+        .add_routes(probes.add_tasks(Router::new()))
+        .route_tasks(&task_routers);
+    tasks.spawn(task_routes::serve_tasks(ingest.clone(), task_routers));
     tasks.spawn(
         leader_connection
             .clone()
@@ -90,7 +90,8 @@ pub async fn run_ingest(config_path: &Path) -> anyhow::Result<()> {
     );
     tasks.spawn_fallible(leader_connection.clone().watch_own_revocation());
     let connection = leader_connection.clone();
-    let router = router.set_guard(move |peer, path| connection.clone().check_call(peer, path));
+    let router =
+        router.set_guard(move |peer, path| connection.clone().check_call(None, peer, path));
     tasks.serve(&node, listener, router, move |peer| {
         leader_connection.authorize(peer)
     });
@@ -108,8 +109,9 @@ fn open_body_store(node: &Node, disk_space: Arc<DiskSpace>) -> anyhow::Result<Ar
 }
 
 /// Opens the bodies and proofs of a node that takes no uploads.
-pub(crate) fn open_stored_bodies(node: &Node) -> anyhow::Result<Arc<BodyStore>> {
-    open_body_store(node, DiskSpace::new(node.monitor.clone()))
+pub(crate) fn open_stored_bodies(node: &Node) -> anyhow::Result<Arc<TaskStores>> {
+    let store = open_body_store(node, DiskSpace::new(node.monitor.clone()))?;
+    Ok(TaskStores::open(store, node.consortium.get_default_task())?)
 }
 
 pub(crate) struct Ingest {
@@ -117,7 +119,7 @@ pub(crate) struct Ingest {
     leader_connection: Arc<LeaderConnection>,
     address: Option<String>,
     /// The store of the default task. Its memory and its disk are those of all tasks.
-    pub store: Arc<BodyStore>,
+    store: Arc<BodyStore>,
     stores: Arc<TaskStores>,
     /// The log of a coordinator. A dedicated node asks the leader instead.
     replica: OnceLock<Arc<Replica>>,
@@ -184,7 +186,23 @@ impl Ingest {
             .route(self, reads::handle_read_body)
             .route(self, reads::handle_fetch)
             .route(self, proof_queue::handle_take)
-            .route(self, reads::handle_read_proof)
+    }
+
+    /// Adds the RPC with which the members of `task` read its proofs.
+    pub fn add_task_routes(self: &Arc<Self>, router: Router, task: TaskId) -> Router {
+        router.route(self, move |ingest, peer, request: ReadProof| async move {
+            if request.round.task != task {
+                return Err(Status::invalid_argument(format!(
+                    "expected a round of task {task:.8}"
+                )));
+            }
+            reads::handle_read_proof(ingest, peer, request).await
+        })
+    }
+
+    /// Returns the store of the bodies and proofs of `task`.
+    pub async fn open_store(&self, task: TaskId) -> Result<Arc<BodyStore>, Status> {
+        self.stores.open_store(task).await
     }
 
     /// Has a coordinator's ingest role read and write the log through `replica`. Call it before serving.

@@ -90,11 +90,11 @@ impl Ingest {
 /// Logs the commands that the ingest role of `sender` has proposed, except for batches that would change
 /// nothing. Returns a log index at which all of them have had their effect.
 pub(crate) async fn log_batches(
-    replica: &Replica,
+    replica: &Arc<Replica>,
     sender: Principal,
     ProposeBatches { task, mut commands }: ProposeBatches,
 ) -> Result<u64, Status> {
-    replica.applied.check_task(task)?;
+    let replica = replica.get_task(task)?;
     let _permit = replica
         .proposed_bytes
         .acquire_permit(sender, count_bytes(&commands))

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use proofgate_core::{
-    CoordinatorId, PublicKey, Role,
+    CoordinatorId, Principal, PublicKey, Role, TaskId,
     retention::REQUIRED_WITNESS_COUNT,
     timeouts::{NODE_LOST_TIMEOUT, PROBE_TIMEOUT},
 };
@@ -31,20 +31,30 @@ impl LeaderConnection {
     }
 
     /// Denies a call of `path` by a key that is not enrolled or pinned, according to a view that follows the call.
-    pub async fn check_call(self: Arc<Self>, peer: Peer, path: &'static str) -> Result<(), Status> {
+    /// With a `task`, it also denies a bank or an operator that may not read it.
+    pub async fn check_call(
+        self: Arc<Self>,
+        task: Option<TaskId>,
+        peer: Peer,
+        path: &'static str,
+    ) -> Result<(), Status> {
         // This node does not know the operators' roles, and the coordinators have every retained proof.
         if (peer.principal.role, path) == (Role::Operator, ReadProof::PATH) {
             return Err(Status::unimplemented(
                 "only coordinators serve proofs to operators",
             ));
         }
-        if is_link_probe(&peer, path) || self.find_key(&peer) == Some(peer.public_key) {
+        let find_key = || {
+            self.find_key(&peer)
+                .filter(|_| task.is_none_or(|task| self.may_read(peer.principal, task)))
+        };
+        if is_link_probe(&peer, path) || find_key() == Some(peer.public_key) {
             return Ok(());
         }
         let now = Some(Instant::now());
         let state = self.wait_for_state(|state| state.received_at >= now).await;
         state.ok_or_else(|| to_retry("this node does not reach the leader"))?;
-        check_pinned_key(&peer, self.find_key(&peer))
+        check_pinned_key(&peer, find_key())
     }
 
     /// Fails once this ingest node or verifier is revoked. It then gets no view, and learns of no other revocation.
@@ -80,6 +90,12 @@ impl LeaderConnection {
         errors
             .filter(|status| status.code() == Code::PermissionDenied)
             .count()
+    }
+
+    fn may_read(&self, caller: Principal, task: TaskId) -> bool {
+        // Version 1 pins no operator, and has only the default task.
+        let is_client = self.client_keys.read().contains_key(&caller);
+        !is_client || (self.task_clients.read().get(&task)).is_some_and(|it| it.contains(&caller))
     }
 
     fn find_key(&self, peer: &Peer) -> Option<PublicKey> {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use proofgate_core::{
-    Announcement, Digest, Endorsed, MIN_VERDICT_SITES, RoundId, Statement, TaskId,
+    Announcement, Committee, Digest, Endorsed, MIN_VERDICT_SITES, RoundId, Statement, TaskId,
     decision::DecisionContext, timeouts::HEARTBEAT_INTERVAL,
 };
 use proofgate_proof::RoundContext;
@@ -56,18 +56,16 @@ impl LeaderConnection {
     async fn verify_round(&self, view: &View, task: &TaskView) -> Option<CurrentRound> {
         let announcement = task.announcement.clone()?;
         let (round, known) = (announcement.statement.get_round_id(), self.get_state());
-        let context = match (known.find_round(round)).filter(|it| it.announcement == announcement) {
-            Some(known) => known.context.clone(),
-            None => self.verify_context(view, &announcement).await?,
-        };
-        let (digest, committees) = (
-            announcement.statement.compute_digest(),
-            self.committees.read(),
-        );
+        let (context, committee) =
+            match (known.find_round(round)).filter(|it| it.announcement == announcement) {
+                Some(known) => (known.context.clone(), known.decisions.committee.clone()),
+                None => self.verify_context(view, task, &announcement).await?,
+            };
+        let digest = announcement.statement.compute_digest();
         let decisions = DecisionContext {
             round,
             announcement: digest,
-            committee: Arc::new(committees.get_for_round(round.number).clone()),
+            committee,
             registry: view.registry.clone(),
             site_count: (task.verdict_site_count as usize).max(MIN_VERDICT_SITES),
         };
@@ -80,20 +78,33 @@ impl LeaderConnection {
         })
     }
 
-    /// Returns the public inputs of `announcement`, if a majority has signed it. A node opens each round once, and
+    /// Returns the public inputs and the committee of `announcement`, if a majority has signed it. A node opens each round once, and
     /// allocates by its dimension.
     async fn verify_context(
         &self,
         view: &View,
+        task: &TaskView,
         announcement: &Endorsed<Announcement>,
-    ) -> Option<Arc<RoundContext>> {
-        let verify = || self.committees.read().verify_announcement(announcement);
+    ) -> Option<(Arc<RoundContext>, Arc<Committee>)> {
+        let round = announcement.statement.get_round_id();
+        let verify = || {
+            let committees = self
+                .committees
+                .read()
+                .to_task(round.task)
+                .with_changes(&task.committee_changes);
+            (committees.verify_announcement(announcement))
+                .map(|()| committees.get_for_round(round.number).clone())
+        };
         let is_complete = announcement.signatures.len() > view.coordinators.len() / 2;
         if is_complete && verify().is_err() {
             // The round may be the first of a new committee.
             _ = timeout(HEARTBEAT_INTERVAL, self.poll_committee()).await;
         }
-        verify().ok()?;
-        announcement.statement.to_context().ok().map(Arc::new)
+        let committee = verify().ok()?;
+        Some((
+            announcement.statement.to_context().ok()?.into(),
+            committee.into(),
+        ))
     }
 }

@@ -49,6 +49,10 @@ type MonitorState = axum::extract::State<Arc<Monitor>>;
 
 pub(crate) struct Monitor {
     identity: Identity,
+    /// The name of the further task whose monitor this is.
+    task: Option<String>,
+    /// The monitors of the further tasks, by name.
+    tasks: Mutex<BTreeMap<String, Arc<Monitor>>>,
     alarms: Mutex<BTreeMap<&'static str, (Instant, String)>>,
     is_connected: AtomicBool,
     /// When a write of one of the signer's records last failed.
@@ -87,6 +91,8 @@ impl Monitor {
         Self {
             identity: identity.clone(),
             alarms: Mutex::default(),
+            tasks: Mutex::default(),
+            task: None,
             record_failed_at: Mutex::default(),
             is_connected: AtomicBool::new(false),
             metrics: Metrics::new(),
@@ -98,9 +104,24 @@ impl Monitor {
         }
     }
 
+    /// Returns the monitor of the further task `name`. This one lists its alarms too.
+    pub fn open_task(&self, name: &str) -> Arc<Self> {
+        let create_monitor = || {
+            Arc::new(Self {
+                task: Some(name.to_owned()),
+                ..Self::new(&self.identity)
+            })
+        };
+        self.tasks
+            .lock()
+            .entry(name.to_owned())
+            .or_insert_with(create_monitor)
+            .clone()
+    }
+
     /// Logs a condition that needs an operator's attention, and shows it in the cluster's status.
     pub fn raise_alarm(&self, kind: &'static str, message: String) {
-        tracing::error!(alarm = kind, detail = message);
+        tracing::error!(alarm = kind, task = self.task, detail = message);
         self.alarms.lock().insert(kind, (Instant::now(), message));
     }
 
@@ -139,7 +160,14 @@ impl Monitor {
                 kind: (*kind).to_owned(),
                 message: message.clone(),
                 age_s: raised_at.elapsed().as_secs() as u32,
+                task: self.task.clone(),
             })
+            .chain(
+                self.tasks
+                    .lock()
+                    .values()
+                    .flat_map(|task| task.list_alarms()),
+            )
             .collect()
     }
 
@@ -152,6 +180,11 @@ impl Monitor {
     /// Returns whether such a write has failed in the last 5 s. One that is still needed is repeated more often.
     pub fn is_record_failing(&self) -> bool {
         (self.record_failed_at.lock()).is_some_and(|instant| instant.elapsed().as_secs() < 5)
+            || self
+                .tasks
+                .lock()
+                .values()
+                .any(|task| task.is_record_failing())
     }
 
     /// Records whether a leader with a majority answered the latest heartbeat.

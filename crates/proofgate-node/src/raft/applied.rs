@@ -1,6 +1,7 @@
 //! The applied state, and the ways to wait for it to change.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc, OnceLock,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -8,11 +9,11 @@ use std::{
     time::Duration,
 };
 
-use parking_lot::{Mutex, RwLock, RwLockReadGuard};
+use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use proofgate_core::{
     BankId, CoordinatorId, Principal, RoundId, TaskId,
     closing::TickTotals,
-    state::{Changes, ClusterState, Command, Phase, Round, RoundCommand, Subject},
+    state::{Changes, ClusterState, Command, Phase, Round, RoundClock, RoundCommand, Subject},
     timeouts::Timeouts,
 };
 use proofgate_proto::get_endpoint;
@@ -35,25 +36,31 @@ pub(crate) struct RoundNumbers {
     pub certified: u64,
 }
 
+/// The applied state of one task. All tasks share the lock and the log index.
 pub(crate) struct AppliedState {
     task: TaskId,
-    state: RwLock<ClusterState>,
+    is_default_task: bool,
+    state: Arc<RwLock<ClusterState>>,
+    /// For the default task, the handles of the further ones. Lock it after `state`, never before.
+    tasks: Mutex<BTreeMap<TaskId, Arc<AppliedState>>>,
     index: watch::Sender<u64>,
+    /// Changes with every entry that can change this task.
+    ledger: watch::Sender<()>,
     /// Changes with every entry but those that only process the submissions of an open round.
     structure: watch::Sender<()>,
     round_numbers: watch::Sender<RoundNumbers>,
-    bank_shards: Box<[Notify]>,
+    bank_shards: Arc<[Notify]>,
     /// When the round clock last started or changed, without the delay of a tick that was applied late.
     clock_changed_at: Mutex<Instant>,
     /// The index of the first read barrier since the start or the latest snapshot. Entries up to it are of any age.
-    caught_up_index: Mutex<Option<u64>>,
+    caught_up_index: Arc<Mutex<Option<u64>>>,
     /// The index of the entry that last changed the round clock.
     clock_index: AtomicU64,
     /// Changes under the write lock of `state`.
     pub(super) tick_totals: Mutex<TickTotals>,
     /// Receives the alarms for invalid commands, once the replica has started.
-    pub(super) monitor: OnceLock<Arc<Monitor>>,
-    pub(super) commit_timer: CommitTimer,
+    pub(super) monitor: Arc<OnceLock<Arc<Monitor>>>,
+    pub(super) commit_timer: Arc<CommitTimer>,
 }
 
 impl AppliedState {
@@ -61,22 +68,74 @@ impl AppliedState {
         Self {
             round_numbers: watch::Sender::new(get_round_numbers(&state)),
             task: state.get_task(),
-            state: RwLock::new(state),
+            is_default_task: true,
+            state: Arc::new(RwLock::new(state)),
+            tasks: Mutex::default(),
+            ledger: watch::Sender::new(()),
             index: watch::Sender::new(index),
             structure: watch::Sender::new(()),
             bank_shards: (0..BANK_SHARD_COUNT).map(|_| Notify::new()).collect(),
             clock_changed_at: Mutex::new(Instant::now()),
-            caught_up_index: Mutex::default(),
+            caught_up_index: Arc::default(),
             clock_index: AtomicU64::new(index),
             tick_totals: Mutex::default(),
-            monitor: OnceLock::new(),
-            commit_timer: CommitTimer::default(),
+            monitor: Arc::default(),
+            commit_timer: Arc::default(),
         }
     }
 
-    /// Locks the state. Hold the guard briefly, and never take a second one.
-    pub fn read(&self) -> RwLockReadGuard<'_, ClusterState> {
+    /// Returns the handle of the further `task`, if that exists. Call it on the handle of the default task.
+    pub fn find_task(&self, task: TaskId) -> Option<Arc<Self>> {
+        let cluster = self.state.read();
+        let state = cluster.tasks.get(&task)?;
+        let create_handle = || {
+            Arc::new(Self {
+                task,
+                is_default_task: false,
+                state: self.state.clone(),
+                tasks: Mutex::default(),
+                index: self.index.clone(),
+                ledger: watch::Sender::new(()),
+                structure: watch::Sender::new(()),
+                round_numbers: watch::Sender::new(get_round_numbers(state)),
+                bank_shards: self.bank_shards.clone(),
+                clock_changed_at: Mutex::new(Instant::now()),
+                caught_up_index: self.caught_up_index.clone(),
+                clock_index: AtomicU64::new(0),
+                tick_totals: Mutex::default(),
+                monitor: self.monitor.clone(),
+                commit_timer: self.commit_timer.clone(),
+            })
+        };
+        Some(
+            self.tasks
+                .lock()
+                .entry(task)
+                .or_insert_with(create_handle)
+                .clone(),
+        )
+    }
+
+    /// Returns the task of this state, unless that is the default one.
+    pub fn get_further_task(&self) -> Option<TaskId> {
+        (!self.is_default_task).then_some(self.task)
+    }
+
+    /// Locks the state of this task. Hold the guard briefly, and never take a second one, of any task.
+    pub fn read(&self) -> MappedRwLockReadGuard<'_, ClusterState> {
+        RwLockReadGuard::map(self.state.read(), |cluster| self.select_task(cluster))
+    }
+
+    /// Does the same as [`Self::read`], for the state of the whole cluster.
+    pub fn read_cluster(&self) -> RwLockReadGuard<'_, ClusterState> {
         self.state.read()
+    }
+
+    fn select_task<'a>(&self, cluster: &'a ClusterState) -> &'a ClusterState {
+        match self.is_default_task {
+            true => cluster,
+            false => (cluster.tasks.get(&self.task)).expect("no snapshot drops an applied order"),
+        }
     }
 
     /// Returns the result of `inspect` on round `number`, if that round is not yet certified.
@@ -141,14 +200,14 @@ impl AppliedState {
             .await
     }
 
-    /// Waits until `find` returns a value. It runs after every applied entry.
+    /// Waits until `find` returns a value. It runs after every applied entry of this task or of the cluster.
     pub async fn wait_for_ledger<T>(&self, find: impl FnMut(&ClusterState) -> Option<T>) -> T {
-        self.find_after_changes(self.index.subscribe(), find).await
+        self.find_after_changes(self.ledger.subscribe(), find).await
     }
 
-    async fn find_after_changes<T, C>(
+    async fn find_after_changes<T>(
         &self,
-        mut changes: watch::Receiver<C>,
+        mut changes: watch::Receiver<()>,
         mut find: impl FnMut(&ClusterState) -> Option<T>,
     ) -> T {
         loop {
@@ -212,10 +271,11 @@ impl AppliedState {
             for command in commands {
                 let is_tick = matches!(command, Command::Round(_, RoundCommand::Tick(_)));
                 let get_elapsed = |state: &ClusterState| {
-                    (state.round.as_ref()).map_or(Duration::ZERO, |round| round.clock.get_elapsed())
+                    (self.select_task(state).round.as_ref())
+                        .map_or(Duration::ZERO, |round| round.clock.get_elapsed())
                 };
                 let before = get_elapsed(state);
-                state.apply(command, changes);
+                state.apply_to_task(self.task, command, changes);
                 if let Some(leader) = leader.filter(|_| is_tick) {
                     *self.tick_totals.lock().entry(leader).or_default() +=
                         get_elapsed(state).saturating_sub(before);
@@ -249,42 +309,54 @@ impl AppliedState {
         is_ledger_only: bool,
         change: impl FnOnce(&mut ClusterState, &mut Changes),
     ) {
-        let get_clock = |state: &ClusterState| {
-            (
-                get_round_numbers(state),
-                state.round.as_ref().map(|round| round.clock.clone()),
-            )
-        };
-        let get_phase = |state: &ClusterState| {
-            state
-                .round
-                .as_ref()
-                .map(|round| (round.get_number(), round.phase))
-        };
         let mut changes = Changes::default();
-        let mut state = self.state.write();
-        let clock_before = get_clock(&state);
-        let phase_before = get_phase(&state);
-        change(&mut state, &mut changes);
-        if let Some((round, phase)) = get_phase(&state).filter(|&phase| Some(phase) != phase_before)
-        {
-            tracing::info!(round, ?phase, "the round has a new phase");
+        let mut cluster = self.state.write();
+        // An order, a committee change, an election or a snapshot can change every task.
+        let others = match is_ledger_only {
+            true => Vec::new(),
+            false => Vec::from_iter(self.tasks.lock().values().cloned()),
+        };
+        let handles = Vec::from_iter([self].into_iter().chain(others.iter().map(Arc::as_ref)));
+        let before = Vec::from_iter(
+            handles
+                .iter()
+                .map(|it| Position::from(it.select_task(&cluster))),
+        );
+        change(&mut cluster, &mut changes);
+        let after = Vec::from_iter(
+            handles
+                .iter()
+                .map(|it| Position::from(it.select_task(&cluster))),
+        );
+        for ((handle, before), after) in handles.iter().zip(&before).zip(&after) {
+            if let Some((round, phase)) = after.phase.filter(|_| after.phase != before.phase) {
+                let task =
+                    (!handle.is_default_task).then(|| handle.select_task(&cluster).get_task_name());
+                tracing::info!(task, round, ?phase, "the round has a new phase");
+            }
+            if (after.round_numbers, &after.clock) != (before.round_numbers, &before.clock) {
+                let (now, ticked_at) = (
+                    Instant::now(),
+                    ticked_at.filter(|_| handle.task == self.task),
+                );
+                *handle.clock_changed_at.lock() = ticked_at.map_or(now, |time| time.min(now));
+                handle.clock_index.store(index, Relaxed);
+            }
         }
-        if get_clock(&state) != clock_before {
-            let now = Instant::now();
-            *self.clock_changed_at.lock() = ticked_at.map_or(now, |time| time.min(now));
-            self.clock_index.store(index, Relaxed);
-        }
-        let round_numbers = get_round_numbers(&state);
-        let is_open = phase_before.is_some_and(|(_, phase)| phase == Phase::Open);
         // A reader that finds this entry in the state also finds its index.
         self.index.send_replace(index);
-        drop(state);
-        if !(is_ledger_only && is_open) {
-            self.structure.send_replace(());
+        drop(cluster);
+        for ((handle, before), Position { round_numbers, .. }) in
+            handles.iter().zip(before).zip(after)
+        {
+            handle.ledger.send_replace(());
+            if !(is_ledger_only && before.phase.is_some_and(|(_, phase)| phase == Phase::Open)) {
+                handle.structure.send_replace(());
+            }
+            handle
+                .round_numbers
+                .send_if_modified(|known| std::mem::replace(known, round_numbers) != round_numbers);
         }
-        self.round_numbers
-            .send_if_modified(|known| std::mem::replace(known, round_numbers) != round_numbers);
         changes
             .banks
             .into_iter()
@@ -299,6 +371,24 @@ impl AppliedState {
 
     fn get_shard(&self, bank: BankId) -> &Notify {
         &self.bank_shards[bank.0 as usize % BANK_SHARD_COUNT]
+    }
+}
+
+/// How far the rounds of a task are.
+struct Position {
+    round_numbers: RoundNumbers,
+    phase: Option<(u64, Phase)>,
+    clock: Option<RoundClock>,
+}
+
+impl From<&ClusterState> for Position {
+    fn from(state: &ClusterState) -> Self {
+        let round = state.round.as_ref();
+        Self {
+            round_numbers: get_round_numbers(state),
+            phase: round.map(|round| (round.get_number(), round.phase)),
+            clock: round.map(|round| round.clock.clone()),
+        }
     }
 }
 

@@ -97,7 +97,12 @@ pub(crate) async fn replay_stored_log(node: &Node, min_epoch: u32) -> anyhow::Re
 /// once a majority has stored those, which is before the followers apply them.
 pub(crate) fn restore_logged_receipts(node: &Node, state: &mut ClusterState) {
     match StoredLog::read(&get_directory(node), node.consortium.cluster_id) {
-        Ok(log) => state.add_batch_signatures(log.list_commands()),
+        Ok(log) => {
+            state.add_batch_signatures(log.list_commands(None));
+            for (&id, task) in &mut state.tasks {
+                task.add_batch_signatures(log.list_commands(Some(id)));
+            }
+        }
         // An eviction needs no log.
         Err(error) => tracing::warn!(%error, "cannot read the last receipts from the log"),
     }

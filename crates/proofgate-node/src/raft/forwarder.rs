@@ -28,7 +28,7 @@ pub(super) struct Forwarder {
     pub client: Client,
     pub applied: Arc<AppliedState>,
     pub timer: SharedElectionTimer,
-    pub commit_durations: Mutex<SteadyDelay>,
+    pub commit_durations: Arc<Mutex<SteadyDelay>>,
 }
 
 impl Forwarder {
@@ -98,7 +98,8 @@ impl Forwarder {
     pub async fn commit_as_leader(&self, commands: Vec<Command>) -> Result<u64, Status> {
         self.wait_for_quorum().await?;
         let (raft, start) = (self.raft.clone(), Instant::now());
-        let write = async move { raft.client_write(CommandBatch::Current(commands)).await };
+        let batch = CommandBatch::new(self.applied.get_further_task(), commands);
+        let write = async move { raft.client_write(batch).await };
         let response = (self.applied.commit_timer.measure_wait(write).await)
             .ok_or_else(|| to_retry("no majority stored the log entry in time"))?
             .map_err(describe_write_error)?;

@@ -127,10 +127,13 @@ impl StoredLog {
         })
     }
 
-    /// Lists the commands of this release in all entries, committed or not.
-    pub fn list_commands(&self) -> impl Iterator<Item = &proofgate_core::state::Command> {
-        (self.log.entries.values()).flat_map(|entry| match &entry.payload {
-            EntryPayload::Normal(super::CommandBatch::Current(commands)) => &commands[..],
+    /// Lists the commands of `task`, where `None` is the default task, in all entries, committed or not.
+    pub fn list_commands(
+        &self,
+        task: Option<proofgate_core::TaskId>,
+    ) -> impl Iterator<Item = &proofgate_core::state::Command> {
+        (self.log.entries.values()).flat_map(move |entry| match &entry.payload {
+            EntryPayload::Normal(batch) => batch.get_commands(task),
             _ => &[],
         })
     }

@@ -54,6 +54,13 @@ impl Replica {
                 "coordinator {coordinator} is not in the committee"
             ))
         })?;
+        // The leader must be in the committee of every task.
+        let awaits_task = (self.applied.read().find_lagging_task()).is_some_and(|task| {
+            task.committees
+                .get_latest()
+                .find_member(coordinator)
+                .is_none()
+        });
         let membership = self.get_membership();
         let owners = membership.nodes().map(|(&id, owner)| (id, owner.get_id()));
         let disks = Disks {
@@ -63,7 +70,7 @@ impl Replica {
         let join_request = JoinRequest {
             coordinator,
             raft_id: join.raft_id,
-            has_caught_up: join.has_caught_up,
+            has_caught_up: join.has_caught_up && !awaits_task,
         };
         let list_ids = |members: &[Member]| members.iter().map(|member| member.id).collect();
         let change = match disks.plan_step(&list_ids(&members), &list_ids(&newcomers), join_request)

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc, time::Duration}
 use anyhow::bail;
 use openraft::async_runtime::WatchReceiver;
 use proofgate_core::{
-    Principal,
+    Principal, TaskId,
     decision::{AcceptanceQueue, BatchBudget},
     state::{ClusterState, Command},
     timeouts::{BATCH_INTERVAL, READ_INTERVAL, TICK_INTERVAL},
@@ -39,6 +39,7 @@ const MAX_BATCH_PROPOSALS: usize = 256;
 const SNAPSHOT_DELAY: Duration = Duration::from_secs(2);
 const SNAPSHOT_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
+/// The log, as one task uses it. Raft itself runs on the replica of the default task.
 pub(crate) struct Replica {
     pub applied: Arc<AppliedState>,
     pub(super) raft: Raft,
@@ -54,7 +55,9 @@ pub(crate) struct Replica {
     pub(super) network: Network,
     entries: Arc<EntryQueue>,
     proposals: Batcher<Vec<Command>, u64>,
-    reads: Batcher<(), u64>,
+    reads: Arc<Batcher<(), u64>>,
+    /// For the default task, the replicas of the further ones that have started.
+    tasks: parking_lot::RwLock<BTreeMap<TaskId, Arc<Replica>>>,
     pub(super) membership_change: tokio::sync::Mutex<()>,
     /// Keeps entries out between the check of a snapshot and its installation.
     pub(super) snapshot_install: tokio::sync::RwLock<()>,
@@ -105,7 +108,55 @@ impl Replica {
             timer: network.timer.clone(),
             commit_durations: Default::default(),
         });
-        let (read_forwarder, write_forwarder) = (forwarder.clone(), forwarder.clone());
+        let read_forwarder = forwarder.clone();
+        let read = move |_| {
+            (read_forwarder.clone())
+                .run_on_leader(GetReadIndex, |forwarder, _| forwarder.get_read_index())
+        };
+        let reads = Batcher::start((usize::MAX, PIPELINE_DEPTH), || READ_INTERVAL, read);
+        Ok(Self::assemble(
+            node,
+            forwarder,
+            (disk.log, claims, network, reads.into()),
+        ))
+    }
+
+    /// Starts the replica of the further task of `node`, which the applied state has.
+    pub fn start_task(&self, node: &Arc<Node>) -> Arc<Self> {
+        let task = node.consortium.get_task_id();
+        let forwarder = Arc::new(Forwarder {
+            raft: self.raft.clone(),
+            client: node.client.clone(),
+            applied: (self.applied.find_task(task)).expect("the caller has found the task"),
+            timer: self.forwarder.timer.clone(),
+            commit_durations: self.forwarder.commit_durations.clone(),
+        });
+        let shared = (
+            self.log.clone(),
+            self.claims.clone(),
+            self.network.clone(),
+            self.reads.clone(),
+        );
+        let replica = Self::assemble(node, forwarder, shared);
+        self.tasks.write().insert(task, replica.clone());
+        replica
+    }
+
+    /// Returns the replica of `task`, which is that of this one or a further one that has started.
+    pub fn get_task(self: &Arc<Self>, task: TaskId) -> Result<Arc<Self>, Status> {
+        match self.tasks.read().get(&task) {
+            Some(replica) => Ok(replica.clone()),
+            None => self.applied.check_task(task).map(|()| self.clone()),
+        }
+    }
+
+    /// Starts the queues of one task. No entry mixes tasks, so no task waits behind the burst of another.
+    fn assemble(
+        node: &Arc<Node>,
+        forwarder: Arc<Forwarder>,
+        (log, claims, network, reads): (LogStore, Arc<WriteClaims>, Network, Arc<Batcher<(), u64>>),
+    ) -> Arc<Self> {
+        let write_forwarder = forwarder.clone();
         let acceptances = Arc::<parking_lot::Mutex<_>>::default();
         let entries = Arc::new(start_entry_queue(forwarder.clone(), acceptances.clone()));
         let own_entries = entries.clone();
@@ -117,15 +168,11 @@ impl Replica {
         };
         let limits = (MAX_BATCH_PROPOSALS, PIPELINE_DEPTH);
         let proposals = Batcher::start(limits, || BATCH_INTERVAL / 2, forward);
-        let read = move |_| {
-            (read_forwarder.clone())
-                .run_on_leader(GetReadIndex, |forwarder, _| forwarder.get_read_index())
-        };
-        let reads = Batcher::start((usize::MAX, PIPELINE_DEPTH), || READ_INTERVAL, read);
-        Ok(Arc::new(Self {
-            applied,
-            raft,
-            log: disk.log,
+        Arc::new(Self {
+            applied: forwarder.applied.clone(),
+            raft: forwarder.raft.clone(),
+            log,
+            tasks: Default::default(),
             node: node.clone(),
             claims,
             forwarder,
@@ -138,7 +185,7 @@ impl Replica {
             reads,
             membership_change: tokio::sync::Mutex::default(),
             snapshot_install: tokio::sync::RwLock::default(),
-        }))
+        })
     }
 
     /// Checks the `commands` that `sender` proposes, and raises an alarm that names it if one is
@@ -282,19 +329,31 @@ impl Replica {
         snapshot.map_or(0, |log_id| log_id.index)
     }
 
+    /// Returns once a round of any task has ended.
+    async fn wait_for_certificate(&self) {
+        let count_certified = |state: &ClusterState| {
+            state
+                .list_tasks()
+                .map(|task| task.certificates.len())
+                .sum::<usize>()
+        };
+        let certified = count_certified(&self.applied.read());
+        let wait = || {
+            self.applied
+                .wait_for(|state| (count_certified(state) > certified).then_some(()))
+        };
+        // The entries of a further task do not wake this handle.
+        while tokio::time::timeout(SNAPSHOT_DELAY, wait()).await.is_err() {}
+    }
+
     /// Compacts the log after rounds end, when the state is small and no burst is near.
     pub async fn take_snapshots(self: Arc<Self>) -> Infallible {
         if self.node.consortium.get_founding_charter().is_none() {
             self.purge_entries_before_upgrade().await;
         }
         self.replace_snapshot_of_release_0_2().await;
-        let mut certified = 0;
         loop {
-            certified = self
-                .applied
-                .wait_for_round_numbers(|round_numbers| round_numbers.certified > certified)
-                .await
-                .certified;
+            self.wait_for_certificate().await;
             sleep(SNAPSHOT_DELAY).await;
             if self.applied.get_index() >= self.get_snapshot_index() + SNAPSHOT_ENTRIES.start() {
                 _ = self.raft.trigger().snapshot().await;

@@ -265,15 +265,18 @@ impl Replica {
 }
 
 impl Replica {
+    pub fn add_task_routes(self: &Arc<Self>, router: Router) -> Router {
+        router.route(
+            self,
+            |replica: Arc<Self>, peer, Propose(commands)| async move {
+                replica.check_commands(peer.principal, &commands).await?;
+                replica.queue_as_leader(commands).await
+            },
+        )
+    }
+
     pub fn add_routes(self: &Arc<Self>, router: Router) -> Router {
         add_raft_routes(router, self)
-            .route(
-                self,
-                |replica: Arc<Self>, peer, Propose(commands)| async move {
-                    replica.check_commands(peer.principal, &commands).await?;
-                    replica.queue_as_leader(commands).await
-                },
-            )
             .route(self, |replica: Arc<Self>, _, GetReadIndex| {
                 replica.forwarder.clone().get_read_index()
             })

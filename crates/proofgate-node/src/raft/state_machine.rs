@@ -128,24 +128,45 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         mut entries: S,
     ) -> io::Result<()> {
         while let Some((entry, responder)) = entries.try_next().await? {
-            if let EntryPayload::Normal(CommandBatch::Current(commands)) = &entry.payload {
+            let (applied, commands) = match &entry.payload {
+                EntryPayload::Normal(CommandBatch::Current(commands)) => {
+                    (Some(self.applied.clone()), &commands[..])
+                }
+                EntryPayload::Normal(CommandBatch::Task(task, commands)) => {
+                    (self.applied.find_task(*task), &commands[..])
+                }
+                _ => (None, &[][..]),
+            };
+            if let Some(applied) = &applied {
                 if (commands.iter())
                     .any(|it| matches!(it, proofgate_core::state::Command::Endorse { .. }))
                 {
                     failpoint::wait_while_armed("apply_signatures").await;
                 }
-                memoize_signatures(&self.applied, commands).await;
+                memoize_signatures(applied, commands).await;
                 self.publish_v1_state();
                 self.v1_state = None;
             }
             self.meta.last_log_id = Some(entry.log_id);
             let index = entry.log_id.index;
             match (entry.payload, &mut self.v1_state) {
-                (EntryPayload::Normal(CommandBatch::Current(commands)), _) => {
+                (
+                    EntryPayload::Normal(
+                        CommandBatch::Current(commands) | CommandBatch::Task(_, commands),
+                    ),
+                    _,
+                ) => {
                     let membership = self.meta.last_membership.membership();
                     let leader = membership.get_node(&entry.log_id.leader_id.node_id);
-                    self.applied
-                        .apply_commands(index, leader.map(|disk| disk.get_id()), commands)
+                    match applied {
+                        Some(applied) => applied.apply_commands(
+                            index,
+                            leader.map(|disk| disk.get_id()),
+                            commands,
+                        ),
+                        // Only a lying leader names a task that does not exist.
+                        None => self.skip_entry(),
+                    }
                 }
                 (EntryPayload::Normal(CommandBatch::V1(commands)), _) => {
                     self.apply_v1_commands(commands);

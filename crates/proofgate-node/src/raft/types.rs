@@ -3,7 +3,7 @@
 use std::fmt;
 
 use openraft::type_config::alias;
-use proofgate_core::{CoordinatorId, Member, encoding::count_bytes, state::Command, v1};
+use proofgate_core::{CoordinatorId, Member, TaskId, encoding::count_bytes, state::Command, v1};
 use proofgate_transport::Endpoint;
 use serde::{Deserialize, Serialize};
 
@@ -17,12 +17,31 @@ pub enum CommandBatch {
     Current(Vec<Command>),
     /// Commands from version 2 of the log. They precede all others.
     V1(Vec<v1::Command>),
+    /// Commands of a task other than the default one.
+    Task(TaskId, Vec<Command>),
 }
 
 impl CommandBatch {
+    /// Creates the entry of `task`, where `None` is the default task.
+    pub(super) fn new(task: Option<TaskId>, commands: Vec<Command>) -> Self {
+        match task {
+            Some(task) => Self::Task(task, commands),
+            None => Self::Current(commands),
+        }
+    }
+
+    /// Returns the commands of this release for `task`, where `None` is the default task.
+    pub(super) fn get_commands(&self, task: Option<TaskId>) -> &[Command] {
+        match self {
+            Self::Current(commands) if task.is_none() => commands,
+            Self::Task(own, commands) if task == Some(*own) => commands,
+            _ => &[],
+        }
+    }
+
     pub(super) fn count_commands(&self) -> usize {
         match self {
-            Self::Current(commands) => commands.len(),
+            Self::Current(commands) | Self::Task(_, commands) => commands.len(),
             Self::V1(commands) => commands.len(),
         }
     }

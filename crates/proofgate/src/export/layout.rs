@@ -152,6 +152,7 @@ pub fn list_ordered_models(
         let operation = &order.statement.operation;
         let stem = match operation {
             Operation::LoadModel { .. } => 0.to_string(),
+            Operation::ForTask(_) => return None,
             _ => get_order_stem(index),
         };
         Some((stem, operation.find_model()?))

@@ -113,6 +113,7 @@ async fn forge_commands(
             unix_time_s: 0,
             approvals: None,
             operation,
+            signed_operation: None,
         };
         for signer in [adversary, Principal::new(Role::Operator, 1)] {
             commands.push(Command::Operate(sign_as(

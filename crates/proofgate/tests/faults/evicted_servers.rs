@@ -59,6 +59,7 @@ fn create_false_leader(senders: &Calls<Principal>, coordinators: Vec<Endpoint>) 
         senders.lock().push(peer.principal);
         let (view, exclusions) = (view.clone(), None);
         ready(Ok(HeartbeatResponse {
+            task_clients: Default::default(),
             view,
             exclusions,
             client_keys: Vec::new(),

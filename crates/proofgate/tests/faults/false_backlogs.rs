@@ -128,6 +128,7 @@ async fn alarm_kind_of_another_node_cannot_end_its_label() {
             node,
             kind: "false_kind\"} 1\n".into(),
             message: String::new(),
+            task: None,
             age_s: 0,
         }],
         ..Heartbeat::default()

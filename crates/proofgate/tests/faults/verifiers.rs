@@ -280,6 +280,7 @@ async fn one_verifier_cannot_inflate_the_log_the_views_or_the_leader() {
         node: cluster.list_coordinators()[0],
         kind: "forged".into(),
         message: text.clone(),
+        task: None,
         age_s: 0,
     };
     let heartbeat = Heartbeat {

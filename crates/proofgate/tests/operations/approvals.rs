@@ -30,7 +30,7 @@ const RPCS_BY_ROLE: [(OperatorRole, &str); 4] = [
     (OperatorRole::Admin, "SignCharter ReadState"),
 ];
 /// Their handlers check the caller, or the signatures in the request.
-const SELF_CHECKING_RPCS: &str = "AddProposal ListProposals ReadTranscript LimitSeals Freeze Resolve SignReceipts SignAnnouncement InstallRestart";
+const SELF_CHECKING_RPCS: &str = "ListTasks AddProposal ListProposals ReadTranscript LimitSeals Freeze Resolve SignReceipts SignAnnouncement InstallRestart";
 
 /// Creates the directory of `operator-ID`, with a certificate that no order names.
 pub fn create_operator(cluster: &TestCluster, id: u32) -> Shell {

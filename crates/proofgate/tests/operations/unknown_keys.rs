@@ -26,7 +26,13 @@ use crate::support::{
 const COORDINATOR: Principal = Principal::new(Role::Coordinator, 1);
 const INGEST: Principal = Principal::new(Role::Ingest, 1);
 
-const REVOKED_BANK_RPCS: &[&str] = &["GetRevocation", "SignRefusal", "SignRevocation"];
+const REVOKED_BANK_RPCS: &[&str] = &[
+    "GetRevocation",
+    "SignRefusal",
+    "SignRevocation",
+    // Its handler denies an unknown or revoked key.
+    "ListTasks",
+];
 const UNKNOWN_BANK_RPCS: &[&str] = &[
     "Commit",
     "Submit",
@@ -35,6 +41,7 @@ const UNKNOWN_BANK_RPCS: &[&str] = &[
     "SignRevocation",
     "ProbeDownload",
     "ProbeUpload",
+    "ListTasks",
 ];
 const UNKNOWN_OPERATOR_RPCS: &[&str] = &[
     "ReadTranscript",
@@ -47,6 +54,7 @@ const UNKNOWN_OPERATOR_RPCS: &[&str] = &[
     // Their handlers deny an unknown key.
     "AddProposal",
     "ListProposals",
+    "ListTasks",
 ];
 const UNREGISTERED_NODE_RPCS: &[&str] = &["GetCommitteeChanges", "Heartbeat", "Join"];
 const MISMATCHED_NODE_RPCS: &[&str] = &["GetCommitteeChanges"];
@@ -237,7 +245,7 @@ async fn unpinned_keys_read_no_state_and_hold_no_seal() {
     let limit_seals = async || {
         let calls = endpoints
             .iter()
-            .map(|it| operator.call(it, LimitSeals(0), TIMEOUT));
+            .map(|it| operator.call(it, LimitSeals(0, None), TIMEOUT));
         join_all(calls)
             .await
             .into_iter()

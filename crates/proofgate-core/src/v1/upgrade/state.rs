@@ -36,6 +36,7 @@ impl Upgrade for ClusterState {
                 .map(|(model, dimension)| (model.upgrade(), dimension)),
             archive: Vec::from(self.archive).upgrade().into(),
             retained_announcements: Vec::new(),
+            tasks: Default::default(),
             round_limit: self.round_limit,
             committees,
             next_members,
@@ -96,6 +97,7 @@ impl Upgrade for OperationRecord {
             description: self.description,
             error: self.error,
             approvers: Vec::new(),
+            task: None,
         }
     }
 }

@@ -175,6 +175,7 @@ impl Upgrade for CommitteeChain {
         Self::Current {
             founding: self.founding.upgrade(),
             changes: self.changes.upgrade(),
+            task_founding: None,
         }
     }
 }

@@ -1,8 +1,8 @@
 //! Answers the heartbeats of nodes with the view and the exclusions.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use proofgate_core::Role;
+use proofgate_core::{Principal, Role, state::ClusterState};
 use proofgate_transport::{Peer, Status};
 
 use super::{Leader, Leadership};
@@ -41,6 +41,9 @@ pub(super) async fn handle_heartbeat(
         alarm
             .kind
             .retain(|it| it.is_ascii_alphanumeric() || it == '_');
+        alarm
+            .task
+            .take_if(|name| proofgate_core::NamedTask::check_name(name).is_err());
     }
     let known_version = heartbeat.exclusions_version;
     leader
@@ -68,11 +71,7 @@ pub(super) async fn handle_heartbeat(
     let is_due = version > known_version || (version < known_version && has_quorum);
     let sends_keys = is_due && peer.principal.role == Role::Ingest;
     let banks = (state.roster.list_keys()).map(|(bank, key)| (bank.into(), key));
-    let chain = &state.operator_chain;
-    let operators = chain.list_operators().filter(|&(operator, _)| {
-        (chain.get_grant(operator))
-            .is_some_and(|it| it.covers_task(proofgate_core::DEFAULT_TASK_NAME))
-    });
+    let operators = state.operator_chain.list_operators();
     Ok(HeartbeatResponse {
         view,
         exclusions: is_due.then(|| (version, state.roster.exclusions.clone())),
@@ -80,7 +79,23 @@ pub(super) async fn handle_heartbeat(
             true => banks.chain(operators).collect(),
             false => Vec::new(),
         },
+        task_clients: (state.list_tasks().filter(|_| sends_keys))
+            .map(|task| (task.get_task(), list_clients(task)))
+            .collect(),
     })
+}
+
+/// Lists the banks and the operators that may read the task of `state`.
+fn list_clients(state: &ClusterState) -> BTreeSet<Principal> {
+    let (chain, name) = (&state.operator_chain, state.get_task_name());
+    let operators = (chain.list_operators().map(|(operator, _)| operator)).filter(|&operator| {
+        chain
+            .get_grant(operator)
+            .is_some_and(|it| it.covers_task(name))
+    });
+    (state.roster.banks.keys().map(|&bank| bank.into()))
+        .chain(operators)
+        .collect()
 }
 
 /// A node that no order has named appears in the status. It learns only where the coordinators are.
@@ -107,5 +122,6 @@ fn answer_unregistered(leader: &Leader, peer: Peer, heartbeat: Heartbeat) -> Hea
         },
         exclusions: None,
         client_keys: Vec::new(),
+        task_clients: Default::default(),
     }
 }

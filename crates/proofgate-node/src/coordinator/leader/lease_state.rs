@@ -1,6 +1,6 @@
 //! The leader's queue of submissions that still need verdicts.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use proofgate_core::{
@@ -23,7 +23,8 @@ pub(super) struct Verification {
     pub(super) started_at: Instant,
     /// The queue, with its round.
     pub(super) queue: Mutex<(u64, LeaseQueue)>,
-    pub(super) work_added: Notify,
+    /// All tasks share it, since one poll of a verifier covers them all.
+    pub(super) work_added: Arc<Notify>,
     /// Holds one agreement per pending submission at most, as the queue does.
     pub(super) agreements: mpsc::UnboundedSender<(u64, Agreement)>,
     pub(super) last_dispute: RecentEvent,
@@ -41,14 +42,14 @@ pub(super) fn create_queue(verdict_site_count: usize, majority: usize) -> LeaseQ
 }
 
 impl Verification {
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<(u64, Agreement)>) {
+    pub fn new(work_added: Arc<Notify>) -> (Self, mpsc::UnboundedReceiver<(u64, Agreement)>) {
         let (agreements, receiver) = mpsc::unbounded_channel();
         let queue = Mutex::new((0, create_queue(MIN_VERDICT_SITES, MIN_VERDICT_SITES)));
         (
             Self {
                 started_at: Instant::now(),
                 queue,
-                work_added: Notify::new(),
+                work_added,
                 agreements,
                 last_dispute: RecentEvent::default(),
                 progress: Mutex::new((0, Instant::now())),

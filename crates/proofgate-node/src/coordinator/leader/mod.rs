@@ -60,26 +60,49 @@ impl Leadership {
             term = self.coordinator.replica.get_leadership().0,
             "leading"
         );
-        let (verification, agreements) = Verification::new();
-        let pool = Mutex::new(Pool::from_view(
-            &self.coordinator.leader_connection.get_state(),
-        ));
-        let leader = Arc::new(Leader {
-            coordinator: self.coordinator.clone(),
-            pool,
-            waits: Mutex::default(),
-            verification,
-        });
+        let pool = Pool::from_view(&self.coordinator.leader_connection.get_state());
+        let (pool, leaders, work_added) =
+            (Arc::new(Mutex::new(pool)), Arc::default(), Arc::default());
+        let start_leader = |coordinator: &Arc<LocalCoordinator>, tasks: &mut Tasks| {
+            let (verification, agreements) = Verification::new(Arc::clone(&work_added));
+            let leader = Arc::new(Leader {
+                coordinator: coordinator.clone(),
+                pool: pool.clone(),
+                leaders: Arc::clone(&leaders),
+                waits: Mutex::default(),
+                verification,
+            });
+            (leader.leaders.write()).insert(leader.get_task_id(), Arc::downgrade(&leader));
+            tasks.spawn(leader.clone().drive_rounds());
+            tasks.spawn(leader.clone().queue_submissions());
+            tasks.spawn(leader.clone().decide_agreements(agreements));
+            tasks.spawn(endorsements::collect_signatures(coordinator.clone()));
+            tasks.spawn(leader.clone().seal_rounds());
+            leader
+        };
         let mut tasks = Tasks::default();
-        tasks.spawn(leader.clone().drive_rounds());
+        let leader = start_leader(&self.coordinator, &mut tasks);
         tasks.spawn(leader.clone().hand_over_when_slow());
-        tasks.spawn(leader.clone().queue_submissions());
-        tasks.spawn(leader.clone().decide_agreements(agreements));
-        tasks.spawn(endorsements::collect_signatures(self.coordinator.clone()));
         tasks.spawn(newcomer::watch_newcomer(self.coordinator.clone()));
-        tasks.spawn(leader.clone().seal_rounds());
         *self.leader.write() = Some(leader);
-        tasks.wait_for_failure().await
+        let (mut further_tasks, mut started_count) = (self.tasks.subscribe(), 0);
+        loop {
+            let added = Vec::from_iter(
+                further_tasks
+                    .borrow_and_update()
+                    .iter()
+                    .skip(started_count)
+                    .cloned(),
+            );
+            started_count += added.len();
+            added
+                .iter()
+                .for_each(|coordinator| drop(start_leader(coordinator, &mut tasks)));
+            tokio::select! {
+                error = tasks.wait_for_failure() => return error,
+                _ = further_tasks.changed() => {}
+            }
+        }
     }
 }
 

@@ -103,7 +103,10 @@ impl Pool {
         heartbeat.coordinator_delays.truncate(MAX_DELAYS_PER_NODE);
         for alarm in &mut heartbeat.alarms {
             alarm.node = node;
-            for text in [&mut alarm.kind, &mut alarm.message] {
+            for text in [&mut alarm.kind, &mut alarm.message]
+                .into_iter()
+                .chain(&mut alarm.task)
+            {
                 text.truncate(text.floor_char_boundary(MAX_ALARM_TEXT_BYTES));
             }
         }

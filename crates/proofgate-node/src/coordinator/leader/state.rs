@@ -1,10 +1,13 @@
 //! The leader's state, and the components that it uses.
 
-use std::sync::Arc;
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
-    CoordinatorId, SubmissionId,
+    CoordinatorId, SubmissionId, TaskId,
     clone_detector::CloneDetector,
     closing::RoundWait,
     state::{Attempt, AttemptStatus, Command, Round, RoundCommand},
@@ -25,7 +28,7 @@ use crate::{
     raft::{AppliedState, Replica},
 };
 
-/// The components of this coordinator that a leader uses.
+/// The components of this coordinator that the leader of one task uses.
 pub struct LocalCoordinator {
     pub id: CoordinatorId,
     pub node: Arc<Node>,
@@ -45,15 +48,23 @@ pub struct Leadership {
     /// Set while this coordinator leads.
     pub(super) leader: RwLock<Option<Arc<Leader>>>,
     pub(super) clones: Mutex<CloneDetector>,
+    /// The components of the further tasks that have started.
+    pub(super) tasks: watch::Sender<Vec<Arc<LocalCoordinator>>>,
 }
 
 impl Leadership {
-    pub fn new(coordinator: LocalCoordinator) -> Arc<Self> {
+    pub fn new(coordinator: Arc<LocalCoordinator>) -> Arc<Self> {
         Arc::new(Self {
-            coordinator: Arc::new(coordinator),
+            coordinator,
+            tasks: watch::Sender::default(),
             leader: RwLock::default(),
             clones: Mutex::default(),
         })
+    }
+
+    /// Leads the further task of `coordinator` too, in this term and in later ones.
+    pub fn add_task(&self, coordinator: Arc<LocalCoordinator>) {
+        self.tasks.send_modify(|tasks| tasks.push(coordinator));
     }
 
     /// Returns the leader's state if this coordinator leads and is not cut off.
@@ -72,16 +83,36 @@ impl Leadership {
     }
 }
 
-/// The state of one term.
+/// The state of one task in one term.
 pub(super) struct Leader {
     pub(super) coordinator: Arc<LocalCoordinator>,
-    pub(super) pool: Mutex<Pool>,
+    /// All tasks share the pool.
+    pub(super) pool: Arc<Mutex<Pool>>,
+    /// The leaders of all tasks in this term, this one included.
+    pub(super) leaders: Arc<RwLock<BTreeMap<TaskId, Weak<Leader>>>>,
     /// What the closed round waits for.
     pub(super) waits: Mutex<Vec<RoundWait>>,
     pub(super) verification: Verification,
 }
 
 impl Leader {
+    pub(super) fn get_task_id(&self) -> TaskId {
+        self.coordinator.node.consortium.get_task_id()
+    }
+
+    pub(super) fn list_leaders(&self) -> Vec<Arc<Self>> {
+        self.leaders
+            .read()
+            .values()
+            .filter_map(Weak::upgrade)
+            .collect()
+    }
+
+    pub(super) fn get_task_leader(&self, task: TaskId) -> Result<Arc<Self>, Status> {
+        (self.leaders.read().get(&task).and_then(Weak::upgrade))
+            .ok_or_else(|| to_retry(format!("the leader has no task {task:.8} yet")))
+    }
+
     /// Returns the attempt with `id` if it needs verdicts: it is pending, and does not wait for a fold.
     pub(super) fn find_unverified<'a>(
         &self,

@@ -9,6 +9,7 @@ use proofgate_core::{
     timeouts::{VERIFIER_POLL_TIMEOUT, count_batch_submissions},
 };
 use proofgate_transport::{Peer, Status};
+use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Leader, Leadership, lease_state::create_queue};
@@ -147,21 +148,26 @@ pub(super) async fn handle_lease(
     let (leader, start) = (leadership.get_leader()?, Instant::now());
     loop {
         // A lease that expires costs seconds, so a slow site gets only what the others have left.
-        if leader.should_defer_lease(peer.principal) {
+        if leader
+            .list_leaders()
+            .iter()
+            .any(|it| it.should_defer_lease(peer.principal))
+        {
             sleep(MIN_LEASE_DURATION).await;
         }
         let work_added = leader.verification.work_added.notified();
-        let lease = leader.lease_submissions(
-            VerifierId {
-                node: peer.principal,
-                incarnation,
-            },
-            is_drained,
-        );
+        // In a random order, the backlog of one task keeps no other waiting.
+        let mut leaders = leader.list_leaders();
+        leaders.shuffle(&mut rand::rng());
+        let verifier = VerifierId {
+            node: peer.principal,
+            incarnation,
+        };
+        let lease = (leaders.iter()).find_map(|it| it.lease_submissions(verifier, is_drained));
         if lease.is_some() || is_drained || start.elapsed() >= VERIFIER_POLL_TIMEOUT {
             return Ok(lease);
         }
-        let has_jobs = leader.verification.queue.lock().1.count_jobs() > 0;
+        let has_jobs = (leaders.iter()).any(|it| it.verification.queue.lock().1.count_jobs() > 0);
         let wait = if has_jobs {
             EXPIRY_CHECK_INTERVAL
         } else {
@@ -176,9 +182,12 @@ pub(super) async fn handle_verdicts(
     peer: Peer,
     ReportVerdicts(round, report): ReportVerdicts,
 ) -> Result<(), Status> {
-    let (leader, node) = (leadership.get_leader()?, peer.principal);
+    let (leader, node) = (
+        leadership.get_leader()?.get_task_leader(round.task)?,
+        peer.principal,
+    );
     let coordinator = &leader.coordinator;
-    coordinator.applied.check_task(round.task)?;
+
     let registry = coordinator.applied.read().registry.clone();
     let describe = |round: &Round| round.to_decision_context(&registry);
     let Some(context) = coordinator.applied.inspect_round(round.number, describe) else {

@@ -24,12 +24,22 @@ use crate::{
 fn describe_task(state: &ClusterState, waits: Vec<RoundWait>) -> TaskView {
     let round = state.round.as_ref();
     let settings = round.map_or(&state.settings, |round| &round.settings);
+    let inherited_count = match state.is_default_task() {
+        true => u32::MAX,
+        false => state.get_task().get_committee_version(),
+    };
     TaskView {
+        name: state.get_task_name().to_owned(),
+        committee_changes: state.committees.get_changes_after(inherited_count).to_vec(),
         announcement: round.map(|round| round.announcement.clone()),
         remaining_ms: round.map_or(u64::MAX, |round| round.clock.get_remaining_ms()),
         verdict_site_count: settings.get_verdict_site_count() as u32,
         certified_count: state.certificates.len() as u64,
-        public_blobs: state.list_public_blobs().collect(),
+        // Only coordinators serve a task that has ended.
+        public_blobs: match state.has_ended() {
+            true => Vec::new(),
+            false => state.list_public_blobs().collect(),
+        },
         waits,
     }
 }
@@ -37,20 +47,36 @@ fn describe_task(state: &ClusterState, waits: Vec<RoundWait>) -> TaskView {
 impl Leader {
     pub(super) fn build_view(&self) -> View {
         let voters = self.coordinator.replica.list_voters().into_keys().collect();
-        let needs_further_verifiers = self.verification.needs_further_verifiers();
-        let now = self.verification.started_at.elapsed();
-        let unverified_holders = (self.verification.queue.lock().1).list_unreadable_holders(now);
-        let waits = self.waits.lock().clone();
+        let leaders = self.list_leaders();
+        let needs_further_verifiers =
+            (leaders.iter()).any(|it| it.verification.needs_further_verifiers());
+        let unverified_holders = Vec::from_iter(leaders.iter().flat_map(|leader| {
+            let now = leader.verification.started_at.elapsed();
+            (leader.verification.queue.lock().1).list_unreadable_holders(now)
+        }));
+        let mut waits = BTreeMap::from_iter(
+            leaders
+                .iter()
+                .map(|it| (it.get_task_id(), it.waits.lock().clone())),
+        );
         let mut pool = self.pool.lock();
         let replicating_disks =
             (self.coordinator.replica).list_replicating_disks(&mut pool.replication_targets);
-        let state = self.coordinator.applied.read();
+        let state = self.coordinator.applied.read_cluster();
         let (committee, exclusions) = (state.committees.get_latest(), &state.roster.exclusions);
         let mut view = View {
             coordinators: committee.members.iter().map(get_endpoint).collect(),
             voters,
             registry: state.registry.clone(),
-            tasks: BTreeMap::from([(state.get_task(), describe_task(&state, waits))]),
+            tasks: state
+                .list_tasks()
+                .map(|task| {
+                    (
+                        task.get_task(),
+                        describe_task(task, waits.remove(&task.get_task()).unwrap_or_default()),
+                    )
+                })
+                .collect(),
             leader: Some(self.coordinator.node.principal),
             round_trip_ms: Timeouts::compute_commit_round_trip_ms(
                 self.coordinator.replica.get_commit_duration(),

@@ -20,7 +20,7 @@ macro_rules! list_rpcs {
 
 /// The path of each RPC, with the transcoders of its request and of its response.
 pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
-    bank::SignRefusal, bank::ListOrders, operator::FindOrder, operator::GetChainHead, operator::SignCharter,
+    bank::SignRefusal, bank::ListOrders, bank::ListTasks, operator::FindOrder, operator::GetChainHead, operator::SignCharter,
     bank::GetRound, bank::Commit, bank::Submit, bank::GetOutcomes, bank::GetRevocation, bank::AwaitCertificate,
     bank::SignRevocation, bank::RelayRefusal, bank::HasLeftUnsealed, proofgate_proto::link_probe::GetRoundRequirements,
     proofgate_proto::link_probe::ProbeDownload, proofgate_proto::link_probe::ProbeUpload,

@@ -1,0 +1,384 @@
+//! The components that a coordinator runs once for each task, and their RPCs.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::RwLock;
+use proofgate_core::{
+    Principal, Signed, TaskId,
+    decision::ClaimChecks,
+    state::{Operation, Order},
+};
+use proofgate_proto::operator::{LoadModel, Operate};
+use proofgate_transport::{Peer, Router, Status, TaskRouters};
+use tokio::sync::watch;
+
+use super::{
+    access::AccessGuard,
+    attestations::Attestor,
+    bank_api::BankApi,
+    blobs::BlobStore,
+    claim_checks::KeyHolder,
+    claim_review,
+    delivery::BankDelivery,
+    distributor::ResultDistributor,
+    exchange::OwnSignatures,
+    finalizer::{Components, FinalizerDriver},
+    folds::FoldStore,
+    header_queue::HeaderQueue,
+    intake::Intake,
+    keys::SubsetKeyGenerator,
+    leader::LocalCoordinator,
+    mask_sums::MaskSums,
+    model_orders,
+    operator_api::{self, OperatorApi},
+    proof_copies::ProofCopier,
+    proposals::ProposalStore,
+    refusal_relay::RefusalRelay,
+    retained,
+    revocation::RevocationApi,
+    round_reads::RoundReads,
+    signing::LocalSigner,
+    status::StatusReporter,
+    task_signers::TaskSigners,
+};
+use crate::{
+    history::History,
+    ingest::Ingest,
+    leader_connection::LeaderConnection,
+    node::{Node, Tasks, to_retry},
+    raft::{AppliedState, Replica},
+    rpc::CheckMaskClaims,
+};
+
+/// What all tasks of a coordinator share.
+pub(super) struct SharedComponents {
+    /// The replica of the default task.
+    pub cluster: Arc<Replica>,
+    pub leader_connection: Arc<LeaderConnection>,
+    pub ingest: Arc<Ingest>,
+    pub headers: Arc<HeaderQueue>,
+    pub proposals: Arc<ProposalStore>,
+    pub signers: Arc<TaskSigners>,
+    pub routers: TaskRouters,
+    pub running: RunningTasks,
+}
+
+/// The components of one task that the whole coordinator uses.
+pub(super) struct RunningTask {
+    pub applied: Arc<AppliedState>,
+    pub coordinator: Arc<LocalCoordinator>,
+    pub history: Arc<History>,
+    key_holder: Arc<KeyHolder>,
+    intake: Arc<Intake>,
+    operator_api: Arc<OperatorApi>,
+    proofs: Arc<ProofCopier>,
+}
+
+impl RunningTask {
+    /// Records the orders, and copies the models and the proofs that this disk lacks.
+    pub async fn restore_data(&self) -> Result<(), Status> {
+        self.coordinator.signer.record_orders().await?;
+        self.operator_api.blobs.restore_blobs(u64::MAX).await?;
+        self.proofs.restore_proofs().await
+    }
+
+    /// Adds the RPCs that the components of the default task serve for all tasks.
+    pub fn add_shared_routes(&self, router: Router) -> Router {
+        self.operator_api
+            .add_shared_routes(self.intake.add_shared_routes(router))
+    }
+}
+
+/// The tasks that have started, the default one included. Clones share them.
+#[derive(Clone, Default)]
+pub(super) struct RunningTasks(Arc<RwLock<BTreeMap<TaskId, Arc<RunningTask>>>>);
+
+impl RunningTasks {
+    pub fn list_tasks(&self) -> Vec<Arc<RunningTask>> {
+        self.0.read().values().cloned().collect()
+    }
+
+    pub fn get_task(&self, task: TaskId) -> Result<Arc<RunningTask>, Status> {
+        (self.0.read().get(&task).cloned())
+            .ok_or_else(|| to_retry(format!("this coordinator has no task {task:.8} yet")))
+    }
+
+    /// Adds the RPCs whose requests name their task themselves.
+    pub fn add_routes(&self, router: Router) -> Router {
+        let tasks = &Arc::new(self.clone());
+        router
+            .route(tasks, |tasks: Arc<Self>, peer: Peer, request| {
+                Self::clone(&tasks).check_claims(peer.principal, request)
+            })
+            .route(tasks, async |tasks: Arc<Self>, peer, request: Operate| {
+                operator_api::operate(tasks.select_api(&request.0).await?, peer, request).await
+            })
+            .route_upload(
+                tasks,
+                async |tasks: Arc<Self>, peer, request: LoadModel, chunks| {
+                    model_orders::load_model(
+                        tasks.select_api(&request.0).await?,
+                        peer,
+                        request,
+                        chunks,
+                    )
+                    .await
+                },
+            )
+    }
+
+    pub async fn check_claims(
+        self,
+        caller: Principal,
+        request: CheckMaskClaims,
+    ) -> Result<Signed<ClaimChecks>, Status> {
+        let key_holder = self.get_task(request.round.task)?.key_holder.clone();
+        key_holder.check_claims(caller, request).await
+    }
+
+    /// Returns the API of the task that `order` changes. That of the default task logs one for an unknown task, which is then refused.
+    async fn select_api(&self, order: &Signed<Order>) -> Result<Arc<OperatorApi>, Status> {
+        let default = self
+            .0
+            .read()
+            .values()
+            .find(|it| it.applied.get_further_task().is_none())
+            .cloned();
+        let default = default
+            .expect("the default task starts before the server")
+            .operator_api
+            .clone();
+        let (Some(task), operation) = order.statement.operation.split_task() else {
+            return Ok(default);
+        };
+        default.replica.catch_up().await?;
+        // An operator must be able to pause and to finish a task that cannot start.
+        let needs_task = !matches!(
+            operation,
+            Operation::Pause | Operation::FinishTask | Operation::CreateTask
+        );
+        let exists = default.applied.read().tasks.contains_key(&task.id);
+        match needs_task && exists {
+            true => Ok(self.get_task(task.id)?.operator_api.clone()),
+            false => Ok(default),
+        }
+    }
+}
+
+impl SharedComponents {
+    /// Starts the task of `node`, and serves its RPCs.
+    pub async fn start_task(
+        &self,
+        node: &Arc<Node>,
+        replica: &Arc<Replica>,
+        signer: &LocalSigner,
+        tasks: &mut Tasks,
+    ) -> anyhow::Result<Arc<RunningTask>> {
+        let (id, applied, leader_connection) = (
+            node.consortium.get_task_id(),
+            &replica.applied,
+            &self.leader_connection,
+        );
+        let store = self.ingest.open_store(id).await?;
+        let finalizer = create_finalizer(node, replica, leader_connection, signer)?;
+        let blobs = &finalizer.components.blobs;
+        let key_holder = KeyHolder::new(node.clone(), applied.clone(), signer.clone());
+        let history = History::new(node.clone(), replica.clone(), leader_connection.clone());
+        let status = Arc::new(StatusReporter {
+            node: node.clone(),
+            replica: replica.clone(),
+            applied: applied.clone(),
+            leader_connection: leader_connection.clone(),
+            history: history.clone(),
+        });
+        _ = node.monitor.cluster.set(Arc::downgrade(&status) as _);
+        let attestor = Arc::new(Attestor {
+            node: node.clone(),
+            applied: applied.clone(),
+            blobs: blobs.clone(),
+            signer: signer.clone(),
+        });
+        let task = Arc::new(RunningTask {
+            applied: applied.clone(),
+            coordinator: Arc::new(LocalCoordinator {
+                id: node.get_coordinator_id(),
+                node: node.clone(),
+                replica: replica.clone(),
+                applied: applied.clone(),
+                leader_connection: leader_connection.clone(),
+                signer: signer.clone(),
+                attestor: attestor.clone(),
+                headers: self.headers.clone(),
+                ingest: self.ingest.clone(),
+                audit_failures: finalizer.audit_failures.subscribe(),
+            }),
+            history: history.clone(),
+            key_holder: key_holder.clone(),
+            intake: Arc::new(Intake {
+                node: node.clone(),
+                replica: replica.clone(),
+                applied: applied.clone(),
+                leader_connection: leader_connection.clone(),
+                headers: self.headers.clone(),
+                history: history.clone(),
+                ingest: self.ingest.clone(),
+            }),
+            operator_api: Arc::new(OperatorApi {
+                proposals: self.proposals.clone(),
+                node: node.clone(),
+                replica: replica.clone(),
+                applied: applied.clone(),
+                leader_connection: leader_connection.clone(),
+                cluster: self.cluster.clone(),
+                signers: self.signers.clone(),
+                blobs: blobs.clone(),
+                status,
+            }),
+            proofs: ProofCopier::new(node, applied, leader_connection, blobs, &store),
+        });
+        let key_generator = Arc::new(SubsetKeyGenerator {
+            node: node.clone(),
+            replica: replica.clone(),
+            applied: applied.clone(),
+            signer: signer.clone(),
+        });
+        tasks.spawn(key_generator.offer_subset_keys());
+        tasks.spawn(task.proofs.clone().maintain_proofs());
+        tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
+        tasks.spawn(retained::sync_certificates(replica.clone()));
+        tasks.spawn(signer.clone().follow_orders());
+        tasks.spawn(history.clone().record_rounds());
+        tasks.spawn(claim_review::review_claims(
+            key_holder,
+            leader_connection.clone(),
+            finalizer.audit_failures.subscribe(),
+        ));
+
+        let router = Router::new()
+            .route(&attestor, Attestor::handle_request)
+            .route(&history, History::handle_sync);
+        let router = add_client_routes(router, &finalizer.components, &task);
+        let router = signer.add_routes(start_finalizer(router, finalizer, tasks));
+        let router = self
+            .ingest
+            .add_task_routes(replica.add_task_routes(router), id);
+        let guard = AccessGuard {
+            applied: applied.clone(),
+            committees: node.consortium.to_chain()?,
+            sources: Some((replica.clone(), leader_connection.clone())),
+        };
+        (self.routers).insert(
+            node.consortium.task,
+            guard.add_to(node.report_decode_errors(router)),
+        );
+        self.running.0.write().insert(id, task.clone());
+        Ok(task)
+    }
+}
+
+/// Adds the RPCs of banks and operators.
+fn add_client_routes(router: Router, components: &Components, task: &RunningTask) -> Router {
+    let Components {
+        node,
+        replica,
+        leader_connection,
+        signatures,
+        distributor,
+        blobs,
+        ..
+    } = components;
+    let round_reads = Arc::new(RoundReads {
+        node: node.clone(),
+        replica: replica.clone(),
+        signatures: signatures.clone(),
+    });
+    let delivery = Arc::new(BankDelivery {
+        node: node.clone(),
+        round_reads: round_reads.clone(),
+        distributor: distributor.clone(),
+        blobs: blobs.clone(),
+    });
+    let revocation_api = Arc::new(RevocationApi {
+        history: task.history.clone(),
+        node: node.clone(),
+        replica: replica.clone(),
+    });
+    let refusal_relay = Arc::new(RefusalRelay {
+        node: node.clone(),
+        replica: replica.clone(),
+    });
+    let bank_api = Arc::new(BankApi {
+        replica: replica.clone(),
+        applied: replica.applied.clone(),
+        leader_connection: leader_connection.clone(),
+        distributor: distributor.clone(),
+        blobs: blobs.clone(),
+        round_reads,
+        intake: task.intake.clone(),
+        roster_index: Default::default(),
+    });
+    let router = revocation_api.add_routes(delivery.add_routes(task.intake.add_routes(router)));
+    (task.operator_api).add_routes(bank_api.add_routes(refusal_relay.add_routes(router)))
+}
+
+/// Creates the components that take a round from its acceptances to its result.
+fn create_finalizer(
+    node: &Arc<Node>,
+    replica: &Arc<Replica>,
+    leader_connection: &Arc<LeaderConnection>,
+    signer: &LocalSigner,
+) -> anyhow::Result<FinalizerDriver> {
+    let applied = &replica.applied;
+    let blobs = BlobStore::open(node.clone(), replica.clone(), leader_connection.clone())?;
+    let components = Components {
+        node: node.clone(),
+        replica: replica.clone(),
+        leader_connection: leader_connection.clone(),
+        signer: signer.clone(),
+        signatures: OwnSignatures::new(
+            signer.run_step(|signer, _| Ok(signer.get_first_unsigned_round()))?,
+        ),
+        folds: FoldStore::open(
+            node.sum_client.clone(),
+            replica.clone(),
+            leader_connection.clone(),
+            blobs.clone(),
+        )?,
+        mask_sums: MaskSums::new(node.clone(), applied.clone(), signer.clone()),
+        distributor: ResultDistributor::new(
+            node.clone(),
+            applied.clone(),
+            leader_connection.clone(),
+            blobs.clone(),
+        ),
+        blobs,
+    };
+    Ok(FinalizerDriver {
+        components,
+        audit_failures: watch::Sender::default(),
+    })
+}
+
+/// Starts the tasks of `finalizer` and of its components, and adds their routes.
+fn start_finalizer(router: Router, finalizer: FinalizerDriver, tasks: &mut Tasks) -> Router {
+    let Components {
+        signatures,
+        blobs,
+        folds,
+        mask_sums,
+        distributor,
+        ..
+    } = &finalizer.components;
+    tasks.spawn(blobs.clone().maintain_blobs());
+    tasks.spawn(folds.clone().delete_superseded());
+    tasks.spawn(mask_sums.clone().sum_rounds());
+    tasks.spawn(distributor.clone().push_certificates());
+    let router = (signatures.add_routes(router))
+        .route(blobs, BlobStore::handle_store)
+        .route(folds, FoldStore::handle_store)
+        .route(mask_sums, MaskSums::encrypt_sum)
+        .route(mask_sums, MaskSums::release_sum)
+        .route(distributor, ResultDistributor::handle_push);
+    tasks.spawn(finalizer.finalize_rounds());
+    router
+}
