@@ -197,7 +197,7 @@ A model that had written none of these changes read each against the code.
 | `bank_congestion.rs`, `1cf8a557` | **Loosened, and restored with the new uploads.** It had required one receiving node, and under 5 bodies in all, at a round trip of 100 ms with pauses of 3 s per 350 kB and of 5 s per 200 kB. It kept only the second pause, on a fast link, with 8 bodies and any number of nodes. |
 | The old-volume test, `fe113f88` | Deleted with the fix that it tested, so the [bug](bugs/old-volume-was-not-read.md) had no test at all |
 | `old_volumes_do_not_replace_*` | **Loosened, and narrowed.** Its error no longer had to name a round. It must again name the missing certificates: up to the last round, or the one before if the members that answer have no record of that |
-| `forged_levels_of_one_bank_in_twenty_*` | **Cannot be restored to 0.1.** Under the default rules, one bank that forges every code moves a variance by up to 0.29 among 32 equal banks, and 0.44 among 20. With the test's spread of 10%, those are 0.19 and 0.30. The test of version 2 forges only one channel's growth and decay. The limit reflects [the product](bugs/one-bank-poisons-running-statistics.md) |
+| `forged_levels_of_one_bank_in_twenty_*` | **Restored to 0.1 later,** by the sparse part, with `forged_codes_of_one_bank_in_32_*` for the new codes. Before it, one bank that forges every code moves a variance by up to 0.29 among 32 equal banks, and 0.44 among 20. With the test's spread of 10%, those are 0.19 and 0.30. The test of version 2 forges only one channel's growth and decay. The limit reflects [the product](bugs/one-bank-poisons-running-statistics.md) |
 | `operations/support/load.rs` | Unchanged. It holds round time until every bank has its receipt, and fails after 10 s of idleness. A real deadline would make it a timed test on two loaded cores |
 | The signers' check of liveness | It excused an [abort that waits for a signer](bugs/abort-waits-for-a-missing-signer.md), and no longer does |
 

@@ -29,3 +29,8 @@ A NumPy transcription of each rule ran on that task with 2,036 merchants, the de
 - The last rule works, but sends 17% to 65% of the coordinates whole. With a bitmap, that is 11 to 26 bits per coordinate, where the exact step has 20.
 
 None was built.
+
+## Switching without an order
+
+Not built. A plan is a function of the ordered settings, which the replay, each signer and each audit recompute, so a change of that function alters stored rounds. It would take a new log command that records the first
+round of the new code, a field in the snapshot, and a rule that lets signers and audits accept both plans of version 3, with `has_block_step` no longer following from the version.

@@ -4,6 +4,7 @@
 //! of the rules on, each channel therefore has an *anchor*: a mean and a variance that only a majority moves.
 //! `journal/bugs/two-diverged-banks-set-the-statistics.md` has the argument.
 
+use crate::first_level::{SUBLEVEL_CODE_COUNT, trim_first_levels};
 use crate::histogram::{count_banks, estimate_norm, remove_idle};
 use crate::levels::{CODE_COUNT, Levels, Support};
 use crate::{Fall, Moments, NormBin, SumWeights};
@@ -11,8 +12,8 @@ use crate::{Fall, Moments, NormBin, SumWeights};
 /// The flags that follow a channel's levels.
 const VOTE_COUNT: usize = 4;
 
-/// The codes per channel.
-pub(crate) const ANCHORED_CODE_COUNT: usize = CODE_COUNT + VOTE_COUNT;
+/// The codes per channel: the levels, the votes and the sublevels.
+pub(crate) const ANCHORED_CODE_COUNT: usize = CODE_COUNT + VOTE_COUNT + SUBLEVEL_CODE_COUNT;
 
 /// The largest deviation, and distance from the anchor's mean, in deviations of the anchor. It admits
 /// a column that any minority has in cents instead of dollars.
@@ -72,13 +73,15 @@ impl Channel {
     fn new(
         levels: &Levels,
         [base, mut anchor]: [Moments; 2],
-        sums: &[i32],
+        (sums, sparse_sums): (&[i32], &[i32]),
         weights: SumWeights,
     ) -> Self {
         let [changed, mean_rise, mean_fall, varied]: [f64; VOTE_COUNT] =
             std::array::from_fn(|index| levels.to_share(sums[CODE_COUNT + index], weights));
         let majority = (changed / 2.0).max(MIN_MAJORITY);
-        let apply_change = |support| levels.apply_change(base, sums, weights, support);
+        let sublevel_sums = &sums[CODE_COUNT + VOTE_COUNT..];
+        let trimmed = trim_first_levels(levels, sublevel_sums, sparse_sums, weights);
+        let apply_change = |support| levels.apply_change(base, (sums, trimmed), weights, support);
         let supported = apply_change(Support::for_majority(majority, false));
         if mean_rise >= majority && supported.mean > anchor.mean
             || mean_fall >= majority && supported.mean < anchor.mean
@@ -124,7 +127,7 @@ impl Channel {
     }
 }
 
-/// Applies `sums` to `statistics`, and returns the next anchors. Without `anchors`, they start at the model's means.
+/// Applies `sums` and `sparse_sums` to `statistics`, and returns the next anchors. Without `anchors`, they start at the model's means.
 /// `norms` are those of the banks' weights.
 ///
 /// A bank that has diverged is wrong in many channels, and in some of them within the limits. So if
@@ -133,7 +136,7 @@ pub(crate) fn apply_anchored_levels(
     levels: &Levels,
     statistics: &mut [Moments],
     anchors: &[Moments],
-    (sums, norms): (&[i32], &[NormBin]),
+    ([sums, sparse_sums], norms): ([&[i32]; 2], &[NormBin]),
     weights: SumWeights,
 ) -> Vec<Moments> {
     let has_diverged = has_diverged_minority(norms);
@@ -145,7 +148,9 @@ pub(crate) fn apply_anchored_levels(
         let anchor = anchors.get(index).copied().unwrap_or(initial);
         Channel::new(levels, [base, anchor], sums, weights)
     };
-    let channel_sums = statistics.iter().zip(sums.chunks(ANCHORED_CODE_COUNT));
+    let channel_sums = statistics
+        .iter()
+        .zip(sums.chunks(ANCHORED_CODE_COUNT).zip(sparse_sums.chunks(2)));
     let channels = Vec::from_iter(channel_sums.enumerate().map(create_channel));
     let is_within_limits = (channels.iter()).all(|it| it.clamp_moments(it.proposed) == it.proposed);
     for (moments, channel) in statistics.iter_mut().zip(&channels) {

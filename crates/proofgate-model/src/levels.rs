@@ -15,6 +15,9 @@ use crate::{Dtype, Moments, SegmentPlan, SumWeights};
 const SHIFT_LEVEL_COUNT: usize = 18;
 const GROWTH_LEVEL_COUNT: usize = 36;
 
+/// The offsets of the first level of the shift and of the growth among a channel's codes.
+pub(crate) const FIRST_LEVEL_OFFSETS: [usize; 2] = [0, SHIFT_LEVEL_COUNT];
+
 /// A false level moves the mean of `n` banks by a small multiple of `LEVEL_RATIO / n` of their own change.
 const LEVEL_RATIO: f64 = 4.0;
 
@@ -47,6 +50,9 @@ const MIN_SUPPORT: f64 = 0.28;
 /// The same if one bank can have over a quarter of the weight: more than 1 bank in 3. A bank with a
 /// larger share must be followed, since the others cannot reach [`MIN_STEEP_SHARE`] for its features.
 const MIN_SUPPORT_WITH_HEAVY_BANK: f64 = 0.36;
+
+/// The same for a [trimmed](FirstLevel) first level, so that the next is little more than the banks' own change.
+const MIN_TRIMMED_SUPPORT: f64 = 0.75;
 
 /// Only a bank beyond the bound fills a later level, so that one admits the next from a smaller mean fill:
 /// more than 1 bank in 9, and more than the heaviest possible bank times [`MIN_SUPPORTING_BANKS`].
@@ -127,7 +133,7 @@ pub(crate) struct Support {
     /// The mean fill of the first level that admits the next.
     first: f64,
     /// The same for each later level.
-    later: f64,
+    pub later: f64,
     /// Whether any bank may raise the variance of a feature that the others lack.
     admits_rare_rise: bool,
 }
@@ -156,6 +162,15 @@ impl Support {
             admits_rare_rise,
         }
     }
+}
+
+/// The part of a first level that counts, in fractions of its width.
+#[derive(Clone, Copy)]
+pub(crate) struct FirstLevel {
+    /// The mean of the banks' changes.
+    pub fill: f64,
+    /// What a bank that is far beyond the level has added.
+    pub width: f64,
 }
 
 /// The widths of the levels of one round.
@@ -227,15 +242,17 @@ impl Levels {
     }
 
     /// Returns `base` after the change whose codes add up to `sums`. Zero codes leave it unchanged.
+    /// Without `trimmed`, the first levels of the shift and of the growth count whole.
     pub fn apply_change(
         &self,
         base: Moments,
-        sums: &[i32],
+        (sums, trimmed): (&[i32], Option<[FirstLevel; 2]>),
         weights: SumWeights,
         support: Support,
     ) -> Moments {
         let (min_support, later_support) = (support.first, support.later);
         let has_support = |index, fill: f64| match index {
+            0 if trimmed.is_some() => fill.abs() >= MIN_TRIMMED_SUPPORT,
             0 => fill.abs() >= min_support,
             _ => fill.abs() >= later_support,
         };
@@ -253,6 +270,11 @@ impl Levels {
             steepest_share,
         ] = fills;
         let (unit, variance) = (get_variance_unit(base), f64::from(base.variance));
+        let [first_shift, first_growth] =
+            trimmed.unwrap_or(FIRST_LEVEL_OFFSETS.map(|offset| FirstLevel {
+                fill: fills[offset],
+                width: 1.0,
+            }));
 
         // A bank beyond the supported levels is limited to them, and one that fills two more counts
         // as unchanged. A variance cannot fall that far.
@@ -262,7 +284,13 @@ impl Levels {
         }
         let (supported_fills, [_, outlier_fill]) = split_admitted(growth_fills, count);
         let outlier_fill = outlier_fill.max(0.0);
-        let supported = sum_levels(supported_fills, &self.growth_widths, outlier_fill);
+        let first = (first_growth.fill - outlier_fill * first_growth.width) * self.growth_widths[0];
+        let supported = add_levels(
+            first,
+            &supported_fills[1..],
+            &self.growth_widths[1..],
+            outlier_fill,
+        );
         let all_magnitudes: [f64; SHIFT_LEVEL_COUNT] = std::array::from_fn(|index| match index {
             0 => shift_fills[0],
             _ => magnitudes[index - 1],
@@ -280,12 +308,19 @@ impl Levels {
                 let (supported_fills, [next_fill, second_fill]) = split_admitted(&fills, count);
                 // A wrong unit shifts a mean less than it raises the variance, so one more level suffices then.
                 let outlier_fill = next_fill.min(outlier_fill).max(second_fill);
-                sum_levels(&supported_fills[1..], &self.shift_widths[1..], outlier_fill)
-                    - outlier_fill * self.shift_widths[0]
+                // With a false outlier, one bank could otherwise shift the mean by a trimmed level twice.
+                let is_removed = trimmed.is_none() || outlier_fill >= MIN_LATER_SUPPORT;
+                let first_width = f64::from(is_removed) * first_shift.width * self.shift_widths[0];
+                add_levels(
+                    -0.0,
+                    &supported_fills[1..],
+                    &self.shift_widths[1..],
+                    outlier_fill,
+                ) - outlier_fill * first_width
             });
-        let shift = shift_fills[0] * self.shift_widths[0] + (rise - fall);
+        let shift = first_shift.fill * self.shift_widths[0] + (rise - fall);
 
-        let plain = sum_levels(growth_fills, &self.growth_widths, 0.0);
+        let plain = add_levels(-0.0, growth_fills, &self.growth_widths, 0.0);
         let is_rare = steep_share >= MIN_STEEP_SHARE;
         let is_absent = steepest_share >= MIN_STEEP_SHARE
             && steepest_share >= MIN_STEEPEST_SHARE * (1.0 - growth_fills[1].max(0.0));
@@ -318,7 +353,7 @@ fn list_widths<const COUNT: usize>(bound: f64) -> [f64; COUNT] {
 }
 
 /// Lists the fraction of each of `widths` that `change` fills.
-fn list_fills(mut change: f64, widths: &[f64]) -> impl Iterator<Item = f64> {
+pub(crate) fn list_fills(mut change: f64, widths: &[f64]) -> impl Iterator<Item = f64> {
     widths.iter().map(move |&width| {
         let part = change.clamp(-width, width);
         change -= part;
@@ -348,11 +383,12 @@ fn split_admitted(fills: &[f64], count: usize) -> (&[f64], [f64; 2]) {
     (&fills[..count], [count, count + 1].map(get_fill))
 }
 
-/// Returns the mean change without the banks whose fill of each level is `outlier_fill`.
-fn sum_levels(fills: &[f64], widths: &[f64], outlier_fill: f64) -> f64 {
-    (fills.iter().zip(widths))
-        .map(|(fill, width)| (fill - outlier_fill) * width)
-        .sum()
+/// Returns `start` plus the mean change without the banks whose fill of each level is `outlier_fill`.
+/// The `start` of -0 leaves the sign of a zero sum unchanged.
+fn add_levels(start: f64, fills: &[f64], widths: &[f64], outlier_fill: f64) -> f64 {
+    (fills.iter().zip(widths)).fold(start, |sum, (fill, width)| {
+        sum + (fill - outlier_fill) * width
+    })
 }
 
 fn get_variance_unit(base: Moments) -> f64 {

@@ -13,6 +13,7 @@ mod compact_step;
 mod constant_inputs;
 mod declaration;
 mod error;
+mod first_level;
 mod float_environment;
 mod foreign_format;
 mod hashed_bytes;

@@ -4,6 +4,8 @@ use std::ops::{RangeBounds, RangeInclusive};
 
 use serde::{Deserialize, Serialize};
 
+use crate::anchors::ANCHORED_CODE_COUNT;
+use crate::first_level::create_sparse_segment;
 use crate::{LevelPlan, Metric, ModelError, SettingsError, limits::MAX_DIMENSION};
 
 /// The largest integer coordinate bound.
@@ -121,7 +123,7 @@ impl TrainingPlan {
         self.report.as_ref().map_or(&[], |report| &report.metrics)
     }
 
-    /// Lists the segments of an update, in order: weights, statistics, report.
+    /// Lists the segments of an update, in order: weights, statistics, their sparse part, report.
     pub fn list_segments(&self) -> impl Iterator<Item = SegmentPlan> + use<> {
         self.list_optional_segments().into_iter().flatten()
     }
@@ -153,7 +155,7 @@ impl TrainingPlan {
         }
     }
 
-    /// Splits `sum` into the weights, the statistics and the report, of which the last two can be
+    /// Splits `sum` into the [segments](Self::list_segments), of which the last three can be
     /// empty. Refuses an invalid plan, and a sum that `participant_count` updates with weights of
     /// `total_weight` in all cannot produce.
     pub(crate) fn split_sum<'a>(
@@ -161,7 +163,7 @@ impl TrainingPlan {
         sum: &'a [i32],
         total_weight: u32,
         participant_count: u32,
-    ) -> Result<[&'a [i32]; 3], ModelError> {
+    ) -> Result<[&'a [i32]; 4], ModelError> {
         self.validate()?;
         let expected = self.list_segments().map(|segment| segment.dimension).sum();
         if sum.len() != expected {
@@ -174,8 +176,8 @@ impl TrainingPlan {
         if participant_count == 0 {
             return Err(ModelError::NoParticipants);
         }
-        let (mut parts, mut start) = ([&sum[..0]; 3], 0);
-        let term_counts = [total_weight, total_weight, participant_count];
+        let (mut parts, mut start) = ([&sum[..0]; 4], 0);
+        let term_counts = [total_weight, total_weight, total_weight, participant_count];
         let segments = self.list_optional_segments().into_iter().zip(term_counts);
         for (part, (segment, term_count)) in parts.iter_mut().zip(segments) {
             let Some(segment) = segment else { continue };
@@ -200,10 +202,20 @@ impl TrainingPlan {
         Ok(parts)
     }
 
-    fn list_optional_segments(&self) -> [Option<SegmentPlan>; 3] {
+    /// Returns the segment that accompanies the levels from version 4 of the rules on.
+    pub(crate) fn get_sparse_segment(&self) -> Option<SegmentPlan> {
+        let levels = self.version.and(self.levels).and(self.statistics)?;
+        Some(create_sparse_segment(
+            levels,
+            levels.dimension / ANCHORED_CODE_COUNT,
+        ))
+    }
+
+    fn list_optional_segments(&self) -> [Option<SegmentPlan>; 4] {
         [
             Some(self.get_weights()),
             self.statistics,
+            self.get_sparse_segment(),
             self.report.as_ref().map(ReportPlan::to_segment),
         ]
     }

@@ -61,7 +61,7 @@ pub fn evaluate_aggregate(
     rise_limit: Option<RiseLimit>,
 ) -> Result<Evaluation, ModelError> {
     // The server step checks the range of the weighted segments.
-    let [_, _, sum] = plan.split_sum(sum, u32::MAX, participant_count)?;
+    let [.., sum] = plan.split_sum(sum, u32::MAX, participant_count)?;
     let Some(report) = &plan.report else {
         return Ok(Evaluation {
             profile: *base,

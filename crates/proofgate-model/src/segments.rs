@@ -6,6 +6,7 @@ use rand::Rng;
 use zeroize::Zeroizing;
 
 use crate::anchors::{ANCHORED_CODE_COUNT, encode_votes};
+use crate::first_level::split_first_levels;
 use crate::levels::{CODE_COUNT, Levels};
 use crate::quantization::quantize_segment;
 use crate::statistics::CodeLayout;
@@ -91,7 +92,7 @@ fn append_segments(
             });
         }
         let encoded = match plan.levels {
-            Some(levels) => encode_levels(segment, levels, plan.version.is_some(), update)?,
+            Some(levels) => encode_levels(segment, levels, plan.get_sparse_segment(), update)?,
             None => encode_codes(plan, segment, update, rng)?,
         };
         let largest = encoded.magnitudes.iter().enumerate();
@@ -114,7 +115,7 @@ fn append_segments(
     })
 }
 
-/// The statistics segment of one bank.
+/// The statistics segment of one bank, with any sparse part.
 struct EncodedStatistics {
     values: Vec<i16>,
     /// The larger absolute change of each channel, before clipping.
@@ -127,10 +128,10 @@ struct EncodedStatistics {
 fn encode_levels(
     segment: &SegmentPlan,
     plan: LevelPlan,
-    has_votes: bool,
+    sparse_segment: Option<SegmentPlan>,
     update: &ModelUpdate,
 ) -> Result<EncodedStatistics, ModelError> {
-    let code_count = if has_votes {
+    let code_count = if sparse_segment.is_some() {
         ANCHORED_CODE_COUNT
     } else {
         CODE_COUNT
@@ -147,6 +148,11 @@ fn encode_levels(
             levels.encode_channel(codes, change, fall)
         })
         .unzip();
+    if let Some(sparse_segment) = &sparse_segment {
+        let mut channels = Vec::from_iter(values.chunks_exact_mut(code_count));
+        let sparse_codes = Zeroizing::new(split_first_levels(sparse_segment, &mut channels));
+        values = [&Zeroizing::new(values)[..], &sparse_codes].concat();
+    }
     Ok(EncodedStatistics {
         values,
         l2_norm: 0.0,

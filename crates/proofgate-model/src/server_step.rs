@@ -54,7 +54,8 @@ pub fn take_server_step(
 ) -> Result<StepResult, ModelError> {
     let bank_weights = bank_weights.into();
     let total_weight = bank_weights.total;
-    let [sums, statistics_sum, report_sum] = plan.split_sum(sum, total_weight, total_weight)?;
+    let [sums, statistics_sum, sparse_sum, report_sum] =
+        plan.split_sum(sum, total_weight, total_weight)?;
     plan.get_weights()
         .check_length("model", model.get_dimension())?;
     let (mut statistics, mut anchors) = (model.get_statistics(), Vec::new());
@@ -71,7 +72,7 @@ pub fn take_server_step(
             &levels,
             &mut statistics,
             &previous,
-            (statistics_sum, &norms),
+            ([statistics_sum, sparse_sum], &norms),
             bank_weights,
         );
     } else if let Some(segment) = plan.levels.and(plan.statistics) {
@@ -79,7 +80,7 @@ pub fn take_server_step(
         segment.check_length("the model's statistics", CODE_COUNT * statistics.len())?;
         let (levels, channel_sums) = (Levels::new(&segment), statistics_sum.chunks(CODE_COUNT));
         for (moments, sums) in statistics.iter_mut().zip(channel_sums) {
-            *moments = levels.apply_change(*moments, sums, bank_weights, support);
+            *moments = levels.apply_change(*moments, (sums, None), bank_weights, support);
         }
     } else if let Some(segment) = &plan.statistics {
         let layout = CodeLayout::new(plan, segment, "the model's statistics", statistics.len())?;

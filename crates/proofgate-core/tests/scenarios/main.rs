@@ -31,6 +31,7 @@ mod salvage;
 mod signatures;
 mod signer;
 mod snapshots;
+mod statistics;
 #[path = "../support/mod.rs"]
 mod support;
 mod trust;

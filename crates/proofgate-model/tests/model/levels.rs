@@ -13,8 +13,9 @@ use crate::support::*;
 
 pub const SHIFT_LEVEL_COUNT: usize = 18;
 const MAGNITUDE_OFFSET: usize = 54;
-pub const CODE_COUNT: usize = 80;
+pub const CODE_COUNT: usize = 96;
 const FALL_FLAG_OFFSET: usize = 74;
+const SUBLEVEL_OFFSET: usize = 80;
 pub const FULL: i16 = MAX_COORDINATE_BOUND.cast_signed();
 const ROUND_COUNT: u64 = 30;
 pub const CHANGE_ROUND: u64 = 12;
@@ -476,10 +477,9 @@ fn known_issue_far_change_of_one_honest_bank_has_the_plain_mean() {
     );
 }
 
-/// The bound must admit each bank's own country, so it admits that shift in every channel.
+/// The bound must admit each bank's own country, and so that shift in any channel.
 #[test]
-#[should_panic(expected = "known issue: a hostile bank shifts a mean")]
-fn known_issue_hostile_bank_moves_no_mean_if_banks_differ_widely() {
+fn hostile_bank_moves_no_mean_if_banks_differ_widely() {
     let outcomes = train_rounds(LAYERS[0], [20, 1], |_, bank| {
         let mut features = vec![[if bank == 0 { 4.0 } else { 0.0 }, 1.0]];
         features.extend(list_countries(bank));
@@ -488,8 +488,45 @@ fn known_issue_hostile_bank_moves_no_mean_if_banks_differ_widely() {
     let mean = outcomes.last().unwrap().published[0][0];
     assert!(
         mean < 0.1,
-        "known issue: a hostile bank shifts a mean by {mean} deviations"
+        "a hostile bank shifts a mean by {mean} deviations"
     );
+}
+
+#[test]
+fn hostile_bank_cannot_shift_every_mean_as_far_as_an_honest_bank_shifts_one() {
+    let outcomes = train_rounds(LAYERS[0], [20, 1], |_, bank| {
+        let mut features = vec![[if bank == 0 { 4.0 } else { 0.0 }, 1.0]; 64];
+        features.extend(list_countries(bank));
+        Some(features)
+    });
+    for outcome in outcomes {
+        for [mean, _] in &outcome.published[..64] {
+            assert_near(*mean, 0.0, 0.06);
+        }
+    }
+}
+
+/// The limit and the roster are those of `a_bank_that_forges_a_decay_in_each_round_moves_a_variance_little`.
+#[test]
+fn forged_codes_of_one_bank_in_32_move_a_variance_little() {
+    for signs in 0..32 {
+        let [first, later, flags, sublevels, sparse] =
+            std::array::from_fn(|bit| if signs >> bit & 1 == 0 { FULL } else { -FULL });
+        let mut training = Training::new("", create_model(&[[0.0, 1.0]; 4]));
+        for _ in 0..ROUND_COUNT {
+            let update = train_layer(&training.model, &[[0.0, 1.0]; 4], LAYERS[0]);
+            let mut updates = vec![training.encode(&update); 32];
+            let codes = &mut updates[0][1..];
+            codes[..MAGNITUDE_OFFSET].fill(later);
+            codes[SHIFT_LEVEL_COUNT] = first;
+            codes[MAGNITUDE_OFFSET..SUBLEVEL_OFFSET].fill(flags);
+            codes[SUBLEVEL_OFFSET..CODE_COUNT].fill(sublevels);
+            let segment = training.resolve_plan().list_segments().nth(2).unwrap();
+            codes[4 * CODE_COUNT + 1] = segment.squared_norm_bound.isqrt() as i16 * sparse.signum();
+            training.publish_round(&updates);
+            assert_near(read_channels(&training.model)[0][1], 1.0, 0.1);
+        }
+    }
 }
 
 #[test]
@@ -521,8 +558,8 @@ fn forged_levels_of_one_bank_in_twenty_move_the_statistics_little() {
                 }
                 training.publish_round(&updates);
                 for [mean, variance] in read_channels(&training.model) {
-                    assert_near(mean, 0.0, 0.25);
-                    assert_near(variance, 1.0, 0.4);
+                    assert_near(mean, 0.0, 0.1);
+                    assert_near(variance, 1.0, 0.1);
                 }
             }
         }

@@ -361,6 +361,11 @@ fn forged_codes_cannot_collapse_a_variance() {
         let growth_index = if settings.is_empty() { 19 } else { 2 };
         for values in &mut updates[..forged_count] {
             values[growth_index] = -32767;
+            if settings.is_empty() {
+                // The sublevels of that growth with their flags, and its sparse part at the L2 bound.
+                values[89..97].copy_from_slice(&[-32767, 32767].repeat(4));
+                values[2 + 4 * crate::levels::CODE_COUNT] = -32767 / 3;
+            }
         }
         training.publish_round(&updates);
         let variance = read_channels(&training.model)[0][1];
@@ -448,7 +453,7 @@ fn invalid_statistics_are_refused() {
             ]],
             "the mean NaN",
         ),
-        (vec![[base; 2]; 2], "statistics has 160 coordinates"),
+        (vec![[base; 2]; 2], "statistics has 192 coordinates"),
     ] {
         let update = ModelUpdate {
             statistics,

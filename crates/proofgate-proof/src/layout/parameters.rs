@@ -3,12 +3,12 @@
 use crate::error::ParameterError;
 use crate::layout::segment::{LayoutVersion, Offsets, SegmentBounds, SegmentParameters};
 
-const MAX_SEGMENT_COUNT: usize = 3;
+const MAX_SEGMENT_COUNT: usize = 4;
 const MAX_SUBSET_COUNT: u64 = 128;
 
 /// The sizes and bounds of a round. Every byte length follows from them.
 ///
-/// An update is the concatenation of 1 to 3 segments, each with its own bounds and masking modulus.
+/// An update is the concatenation of 1 to 4 segments, each with its own bounds and masking modulus.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Parameters {
     /// The entries from `segment_count` on repeat the first.

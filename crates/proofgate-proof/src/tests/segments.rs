@@ -126,7 +126,7 @@ fn segments_are_accepted_summed_and_audited() {
 
 #[test]
 fn segment_count_is_checked() {
-    for count in [0, 4] {
+    for count in [0, 5] {
         let error = Parameters::from_segments(&vec![EQUAL[0]; count], 1, 1).unwrap_err();
         assert!(error.to_string().starts_with("segment_count"));
     }

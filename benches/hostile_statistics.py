@@ -1,0 +1,253 @@
+"""Measures what hostile banks cost a model through its running statistics.
+
+    cargo build -p proofgate-model --example statistics_rounds
+    python benches/hostile_statistics.py target/debug/examples/statistics_rounds credit.csv
+
+Running statistics do not affect training, so one run of plain FedAvg gives each bank's statistics
+under any rule. The attacker knows the others' codes and the test rows, and forges its codes within
+the proven bounds. A cell is the largest loss of ROC-AUC against the plain mean of the honest banks,
+in any round but the first, for the layer momenta 0.1 and 0.01.
+"""
+
+import argparse
+import json
+import subprocess
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import torch
+from torch import nn
+
+BANK_COUNT, ROUND_COUNT, BATCH_COUNT, TRAINING_ROW_COUNT = 20, 16, 30, 24_000
+MOMENTA = (0.1, 0.01)
+FULL = 32_767
+# The offsets of a channel's codes; see docs/models.md.
+GROWTH, MAGNITUDES, FLAGS, SUBLEVELS = 18, 54, 71, 80
+
+
+def create_rows(path: Path, case: str, rng: np.random.Generator):
+    """Return the features, the labels and the bank of each row."""
+    table = rng.permutation(np.loadtxt(path, delimiter=",", skiprows=1, dtype=np.float32))
+    features, labels = table[:, 1:-1], table[:, -1]
+    banks = np.arange(len(table)) % BANK_COUNT
+    if case.startswith("countries"):
+        count = int(case.removeprefix("countries"))
+        is_domestic = rng.random(len(table)) < 0.9
+        countries = np.where(is_domestic, banks % count, rng.integers(0, count, len(table)))
+        features = np.hstack([features, np.eye(count)[countries]])
+    elif case == "column":
+        features = np.column_stack([features, (banks == 1) * rng.lognormal(4 + labels)])
+    elif case == "sorted":
+        banks = features[:, 0].argsort(kind="stable").argsort() * BANK_COUNT // len(table)
+    elif case == "scaled":
+        features[:, 11:] *= rng.lognormal(0, 0.5, BANK_COUNT)[banks, None]
+    return torch.tensor(features, dtype=torch.float32), torch.tensor(labels), banks
+
+
+def create_network(width: int) -> nn.Sequential:
+    return nn.Sequential(
+        nn.BatchNorm1d(width, momentum=1),
+        *(nn.Linear(width, 64), nn.BatchNorm1d(64, momentum=1), nn.ReLU()),
+        *(nn.Linear(64, 32), nn.BatchNorm1d(32, momentum=1), nn.ReLU()),
+        nn.Linear(32, 1),
+    )
+
+
+def train_rounds(path: Path, case: str, seed: int):
+    """Return the test rows, and per round the network and what each bank adds to its statistics."""
+    rng = np.random.default_rng(seed)
+    torch.manual_seed(seed)
+    features, labels, banks = create_rows(path, case, rng)
+    network = create_network(features.shape[1])
+    layers = [layer for layer in network if isinstance(layer, nn.BatchNorm1d)]
+    parameters, rounds = list(network.parameters()), []
+    weights = nn.utils.parameters_to_vector(parameters).detach()
+    factors = np.array([rate * (1 - rate) ** np.arange(BATCH_COUNT)[::-1] for rate in MOMENTA])
+    for _ in range(ROUND_COUNT):
+        trained, additions = [], []
+        for bank in range(BANK_COUNT):
+            nn.utils.vector_to_parameters(weights.clone(), parameters)
+            rows, batches = np.flatnonzero(banks[:TRAINING_ROW_COUNT] == bank), []
+            for batch in torch.tensor(rng.choice(rows, (BATCH_COUNT, 64))):
+                logits = network(features[batch])[:, 0]
+                loss = nn.functional.binary_cross_entropy_with_logits(logits, labels[batch])
+                gradients = torch.autograd.grad(loss, parameters)
+                with torch.no_grad():
+                    torch._foreach_add_(parameters, gradients, alpha=-0.1)
+                moments = [torch.stack([it.running_mean, it.running_var], 1) for it in layers]
+                batches.append(torch.cat(moments).numpy())
+            additions.append(np.tensordot(factors, batches, 1))
+            trained.append(nn.utils.parameters_to_vector(parameters).detach())
+        weights = torch.stack(trained).mean(0)
+        rounds.append((weights, np.stack(additions, 1)))
+    test_rows = slice(TRAINING_ROW_COUNT, TRAINING_ROW_COUNT + 3_000)
+    return features[test_rows], labels[test_rows], rounds
+
+
+def compute_logits(network: nn.Sequential, statistics: torch.Tensor, values: torch.Tensor):
+    for layer in network:
+        if isinstance(layer, nn.BatchNorm1d):
+            (mean, variance), statistics = (
+                statistics[: values.shape[1]].T,
+                statistics[values.shape[1] :],
+            )
+            values = (values - mean) * (layer.weight / (variance + layer.eps).sqrt()) + layer.bias
+        else:
+            values = layer(values)
+    return values[:, 0]
+
+
+class Scorer:
+    def __init__(self, features: torch.Tensor, labels: torch.Tensor):
+        self.features, self.is_positive = features, labels > 0
+        self.network = create_network(features.shape[1]).requires_grad_(False)
+
+    def compute_auc(self, statistics: np.ndarray) -> float:
+        logits = compute_logits(self.network, torch.tensor(statistics).float(), self.features)
+        negatives = logits[~self.is_positive].sort().values
+        ranks = [
+            torch.searchsorted(negatives, logits[self.is_positive], right=it)
+            for it in (False, True)
+        ]
+        return float(sum(ranks).double().mean() / 2 / len(negatives))
+
+    def compute_descent(self, statistics: np.ndarray) -> np.ndarray:
+        """Return the direction in which a smoothed ROC-AUC falls."""
+        values = torch.tensor(statistics).float().requires_grad_()
+        logits = compute_logits(self.network, values, self.features[:1_000])
+        logits, is_positive = logits / (logits.std() + 1e-9), self.is_positive[:1_000]
+        torch.sigmoid(
+            3 * (logits[is_positive, None] - logits[~is_positive][:200])
+        ).mean().backward()
+        return -values.grad.double().numpy()
+
+
+class Rules:
+    """The crate's own code."""
+
+    def __init__(self, program: Path, widths: list[int]):
+        command = [program, *map(str, widths)]
+        self.process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    def call(self, request: bytes) -> bytes:
+        self.process.stdin.write(request)
+        self.process.stdin.flush()
+        return self.process.stdout.read(int.from_bytes(self.process.stdout.read(4), "little"))
+
+    def encode_statistics(self, statistics: np.ndarray) -> np.ndarray:
+        return np.frombuffer(self.call(b"e" + statistics.astype("<f4").tobytes()), "<i2")
+
+    def take_step(self, request: bytes, bank_count: int, total: np.ndarray) -> np.ndarray:
+        reply = self.call(request + np.append(bank_count, total).astype("<i4").tobytes())
+        return np.frombuffer(reply, "<f4").reshape(-1, 2).astype(float)
+
+
+def list_forgeries(code_count: int):
+    """List one channel's codes: full up to some level, with or without a false outlier above."""
+    for sign in (1, -1):
+        for count in range(1, 23):
+            for outlier in (0, 1):
+                levels = np.r_[np.full(count, sign), 0, -sign * outlier, np.zeros(36)]
+                codes = np.ones(code_count)
+                codes[:GROWTH], codes[GROWTH:MAGNITUDES] = levels[:GROWTH], levels[:36]
+                codes[MAGNITUDES:FLAGS] = abs(levels[1:GROWTH])
+                codes[SUBLEVELS::2] = sign
+                yield codes * FULL
+
+
+def forge_codes(rules: Rules, scorer: Scorer, base: np.ndarray, own: np.ndarray, take_step):
+    """Return the worst codes that a Frank-Wolfe search finds, from the true ones in `own`."""
+    _, levels, *sparse, _ = json.loads(rules.call(b"p"))
+    channel_count, end = len(base), 1 + levels["dimension"]
+    forgeries = np.array(list(list_forgeries(levels["dimension"] // channel_count)))
+    offsets = np.arange(forgeries.shape[1])
+    is_growth = ((offsets >= GROWTH) & (offsets < MAGNITUDES)) | (
+        offsets >= (SUBLEVELS + len(offsets)) / 2
+    )
+
+    def create_update(codes: np.ndarray, sparse_codes: np.ndarray | float) -> np.ndarray:
+        update = own.astype(float)
+        update[1:end] = codes.ravel()
+        if sparse:
+            update[end : end + 2 * channel_count] = np.ravel(sparse_codes)
+        return update
+
+    tiled = (np.tile(codes, channel_count) for codes in forgeries)
+    outcomes = np.array([take_step(create_update(codes, 0)) for codes in tiled])
+    units = np.column_stack([np.sqrt(base[:, 1]) / 2, base[:, 1]])
+    candidates, honest = [own], take_step(own)
+    # A rare feature's variance can rise without limit, which hides the gradient of the others.
+    for max_ratio in (3, np.inf):
+        is_allowed = outcomes[..., 1:] <= max_ratio * honest[:, 1:]
+        update, statistics = own, honest
+        for step in range(5):
+            descent = scorer.compute_descent(statistics)
+            best = np.where(is_allowed, outcomes * descent, -np.inf).argmax(0)
+            codes = np.where(is_growth, forgeries[best[:, 1]], forgeries[best[:, 0]])
+            radius = sparse[0]["squared_norm_bound"] ** 0.5 if sparse else 0
+            direction = descent * units / (np.linalg.norm(descent * units) + 1e-300)
+            vertex = create_update(codes, np.clip(radius * direction, -FULL, FULL))
+            update = np.trunc(update + (vertex - update) * 2 / (step + 2))
+            candidates.append(update)
+            statistics = take_step(update)
+    return min(candidates, key=lambda update: scorer.compute_auc(take_step(update)))
+
+
+def measure_loss(program: Path, training, momentum_index: int, scenario: list[int]) -> float:
+    """A larger roster repeats the banks' values, so it has the same spread."""
+    hostile_count, bank_count, first_round = scenario
+    features, labels, rounds = training
+    scorer, rules = Scorer(features, labels), Rules(program, [features.shape[1], 64, 32])
+    retention = (1 - MOMENTA[momentum_index]) ** BATCH_COUNT
+    published = plain = np.tile([0.0, 1.0], (features.shape[1] + 96, 1))
+    losses = []
+    for number, (weights, additions) in enumerate(rounds, 1):
+        nn.utils.vector_to_parameters(weights, scorer.network.parameters())
+        additions, counts = additions[momentum_index], np.full(BANK_COUNT, bank_count // BANK_COUNT)
+        forged_count = hostile_count * (number >= first_round)
+        counts[0] -= forged_count
+        plain = retention * plain + np.average(additions, 0, counts)
+        codes = np.array([rules.encode_statistics(retention * published + it) for it in additions])
+        total = counts @ codes
+        if forged_count:
+
+            def take_step(update, total=total):
+                return rules.take_step(b"t", bank_count, total + hostile_count * update)
+
+            total = total + hostile_count * forge_codes(
+                rules, scorer, published, codes[0], take_step
+            )
+        published = rules.take_step(b"s", bank_count, total)
+        losses.append(scorer.compute_auc(plain) - scorer.compute_auc(published))
+    rules.process.communicate()
+    return max(losses[1:])
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("program", type=Path, help="the example statistics_rounds")
+    parser.add_argument("table", type=Path, help="the UCI table of credit card defaults")
+    parser.add_argument("--cases", default="plain,countries10", help="also column, sorted, scaled")
+    parser.add_argument(
+        "--scenarios",
+        default="1/20/1,1/20/9,0/20/1",
+        help="each: hostile banks/all banks/first hostile round",
+    )
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--cache", type=Path, default=tempfile.mkdtemp(), help="keeps the training")
+    options = parser.parse_args()
+    torch.set_num_threads(1)
+    for case in options.cases.split(","):
+        path = options.cache / f"{case}-{options.seed}.pt"
+        if not path.exists():
+            torch.save(train_rounds(options.table, case, options.seed), path)
+        training = torch.load(path, weights_only=False)
+        for scenario in options.scenarios.split(","):
+            counts = list(map(int, scenario.split("/")))
+            losses = [measure_loss(options.program, training, index, counts) for index in (0, 1)]
+            print(f"{case:12} {scenario:10} {losses[0]:.3f}, {losses[1]:.3f}", flush=True)
+
+
+if __name__ == "__main__":
+    main()
