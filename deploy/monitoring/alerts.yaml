@@ -42,13 +42,13 @@ groups:
           summary: "Round {{ $value }} was aborted, and none has been published since."
       - alert: ProofgateIntegrityAlarm
         expr: |
-          max by (job, node, kind) (proofgate_alarm{kind=~"audit_failed|claim_disagreement|duplicate_identity|false_mask_match|fast_clock|fast_rounds|invalid_.*|log_conflict|result_mismatch|signer_refused|verdict_disagreement"})
+          max by (job, node, kind) (proofgate_alarm{kind=~"audit_failed|claim_disagreement|duplicate_identity|false_mask_match|fast_clock|fast_rounds|invalid_.*|log_conflict|result_mismatch|signer_refused|sum_disagreement|verdict_disagreement"})
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.node }} reports {{ $labels.kind }}: a node may be lying."
       - alert: ProofgateAlarm
         expr: |
-          max by (job, node, kind) (proofgate_alarm{kind!~"audit_failed|claim_disagreement|duplicate_identity|false_mask_match|fast_clock|fast_rounds|invalid_.*|log_conflict|result_mismatch|signer_refused|verdict_disagreement"})
+          max by (job, node, kind) (proofgate_alarm{kind!~"audit_failed|claim_disagreement|duplicate_identity|false_mask_match|fast_clock|fast_rounds|invalid_.*|log_conflict|result_mismatch|signer_refused|sum_disagreement|verdict_disagreement"})
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.node }} reports {{ $labels.kind }}."

@@ -15,6 +15,7 @@ pub mod encoding;
 pub mod eviction;
 pub mod finalization;
 pub mod flow;
+pub mod folding;
 mod grant;
 pub mod history;
 mod ids;

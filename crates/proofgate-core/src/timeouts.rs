@@ -166,17 +166,11 @@ impl Timeouts {
     }
 
     /// Returns the time after which a holder that adds `body_count` masked updates of `sum_length` bytes
-    /// is replaced, if a range that was requested has not arrived.
+    /// is late, if a range that was requested has not arrived.
     pub fn compute_range_timeout(&self, body_count: usize, sum_length: usize) -> Duration {
         let window = compute_share_duration(body_count, sum_length.min(SUM_WINDOW_BYTES));
         // The call may have to open a connection.
         self.node_suspect + self.round_trip * 3 + window.div_f64(HEALTHY_RATE_FACTOR)
-    }
-
-    /// Returns the time that a coordinator gets to fetch such shares and the previous fold, and to store their sum.
-    pub fn compute_fold_timeout(&self, body_count: usize, sum_length: usize) -> Duration {
-        let share = compute_share_duration(body_count, sum_length);
-        (NODE_DOWN_TIMEOUT + self.round_trip * 4 + share) * 3
     }
 
     /// Returns the time from the request for a mask sum of `sum_length` bytes until other holders are
@@ -184,11 +178,6 @@ impl Timeouts {
     pub fn compute_release_timeout(&self, sum_length: usize, received_bytes: usize) -> Duration {
         self.compute_range_timeout(0, sum_length)
             + Duration::from_secs_f64(received_bytes as f64 / MIN_RELEASE_RATE)
-    }
-
-    /// Returns the bytes that a healthy link carries in one round trip.
-    pub fn compute_round_trip_bytes(&self) -> usize {
-        (self.round_trip.as_secs_f64() * MIN_TRANSFER_RATE * HEALTHY_RATE_FACTOR) as usize
     }
 
     /// Returns the time that a holder waits for its site's verdict on a body of `body_length` bytes. The

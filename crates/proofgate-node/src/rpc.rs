@@ -11,8 +11,9 @@ use openraft::raft::{
 use proofgate_core::{
     BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal, PublicKey, Refusal,
     RoundId, Signed, SubmissionId, TaskId,
-    closing::{BankPoll, FoldError, UploadProgress},
+    closing::{BankPoll, UploadProgress},
     decision::{ClaimChecks, ClaimRequest, MAX_STATEMENT_BYTES, Verdicts},
+    folding::FoldReply,
     retention::{Retention, Retentions},
     signer::{Attestation, ReleaseKey, Seal},
     state::{Command, Exclusions, Restart, RestartOrder, Subject},
@@ -22,7 +23,7 @@ use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
 
 pub use crate::history::{ObservationVersion, RecordUpdate, RecordVersion, SyncHistory};
 pub use crate::raft::{CommandBatch, DiskOwner, LogId, RaftTypes, SnapshotMeta, Vote, WriteClaim};
-pub use crate::sums::{FoldJob, ReduceRange, StoreFold, SumRange};
+pub use crate::sums::{BodySource, ComputeFold, FoldJob, ReduceRange, SumRange};
 pub use crate::view::{IngestView, TaskView, View};
 use crate::{schema, sums::MAX_RANGE_BYTES};
 
@@ -41,10 +42,10 @@ define_rpcs! {
 
     PushResult -> (), [Coordinator], MIB, SMALL_MESSAGE_BYTES;
     FetchProofs -> Vec<Option<FetchedProof>>, [Coordinator, Verifier], 16 * 1_024, 64 * MIB;
-    ReadBody -> Bytes, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, ReadBody::RANGE_BYTES + SMALL_MESSAGE_BYTES;
-    SumRange -> Bytes, [Coordinator, Ingest], 64 * MIB, MAX_RANGE_BYTES + SMALL_MESSAGE_BYTES;
-    ReduceRange -> Result<Bytes, FoldError>, [Coordinator], 64 * MIB, MAX_RANGE_BYTES + SMALL_MESSAGE_BYTES;
-    StoreFold -> Result<BlobRef, FoldError>, [Coordinator], 64 * MIB, SMALL_MESSAGE_BYTES;
+    ReadBody -> Bytes, [Coordinator, Ingest, Verifier], SMALL_MESSAGE_BYTES, ReadBody::RANGE_BYTES + SMALL_MESSAGE_BYTES;
+    SumRange -> Result<Bytes, Principal>, [Coordinator, Ingest], 64 * MIB, MAX_RANGE_BYTES + SMALL_MESSAGE_BYTES;
+    ReduceRange -> Result<Bytes, Principal>, [Coordinator], 64 * MIB, MAX_RANGE_BYTES + SMALL_MESSAGE_BYTES;
+    ComputeFold -> FoldReply, [Coordinator], 64 * MIB, SMALL_MESSAGE_BYTES;
 
     Propose -> u64, [Coordinator], LARGE_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetReadIndex -> u64, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -267,7 +268,7 @@ pub struct FetchProofs {
     pub submissions: Vec<SubmissionId>,
 }
 
-/// Asks a holder for a range of a body, so that a verifier need not trust its projection.
+/// Asks a holder for a range of a body, so that a verifier or an adder can check the bytes itself.
 #[derive(Clone, Debug)]
 pub struct ReadBody {
     /// The round.

@@ -1,4 +1,4 @@
-//! The leader's decisions on when a round closes, what it waits for and how it is summed, as pure state machines.
+//! The leader's decisions on when a round closes and what it waits for, as pure state machines.
 //!
 //! Their state is soft: a new leader starts new ones from the log and from heartbeats. Times are
 //! durations since an arbitrary instant of the leader's monotonic clock.
@@ -7,8 +7,6 @@ mod body_wait;
 mod clock_check;
 mod deadline;
 mod driver;
-mod fold_weights;
-mod folding;
 mod health;
 mod lease;
 mod round_pacer;
@@ -18,8 +16,6 @@ mod waits;
 pub use clock_check::{ClockCheck, FastClock, TickTotals};
 pub use deadline::FlushReply;
 pub use driver::{DriverAction, DriverEvent, RoundDriver};
-pub use fold_weights::{ClassSum, FoldWeights, WeightCorrection};
-pub use folding::{FoldAction, FoldError, FoldInputs, FoldPlan, FoldScheduler};
 pub use health::{BankPoll, ClusterHealth, NodeHealth, UploadProgress, is_node_unknown};
 pub use round_pacer::{MAX_ROUND_BURST, RoundPacer};
 pub use waits::{RoundAlarm, RoundWait, find_opening_stall};

@@ -6,6 +6,7 @@ use crate::{
     closing::*,
     decision::*,
     eviction::MemberState,
+    folding::*,
     history::*,
     signer::*,
     state::{Vote as AbortVote, *},

@@ -1,11 +1,9 @@
 //! What a coordinator may conclude from its own files, which a crash can leave behind its promises.
 
-mod fold_retention;
 mod log_selection;
 mod salvage;
 mod seal_history;
 
-pub use fold_retention::{FoldRetention, StoredFold};
 pub use log_selection::{LogChoice, LogDefect, LogSummary, select_log};
 pub use salvage::{Gap, Salvage};
 pub use seal_history::SealHistory;

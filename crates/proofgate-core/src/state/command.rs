@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{BodyReports, Holder, Order, Subject, Tick};
+use super::{BodyReports, CheckedFold, Holder, Order, Subject, Tick};
 use crate::{
     BankSigned, BlobRef, Certificate, Commitment, CoordinatorId, Digest, Endorsed, Header, Signed,
     Statement, SubmissionId,
@@ -74,7 +74,7 @@ pub enum RoundCommand {
     ExpireBodies(ExpiredBodies),
     /// The leader's decisions on submissions that it has leased. Only leaders up to release 0.3 log acceptances this way.
     Decide(Decisions),
-    /// Records a durable sum of the first acceptances, unless a later one is recorded.
+    /// Records a durable sum of the first acceptances, unless a later one is recorded. Only leaders up to release 0.4 log it.
     Fold(Fold),
     /// Fixes the accepted set, and names the sum of its masked updates, which is durable on a
     /// majority. In a sealed round it replaces a sum that failed the audit; the set never changes.
@@ -93,6 +93,8 @@ pub enum RoundCommand {
         /// The durable sum of the earlier acceptances and of these.
         fold: Fold,
     },
+    /// Records a fold that a majority has signed, unless a later one is recorded or it is not of the first acceptances.
+    CheckFold(Arc<Endorsed<CheckedFold>>),
 }
 
 /// The sum of the masked updates of a round's first acceptances, durable on a majority of coordinators.

@@ -10,7 +10,8 @@ use proofgate_proof::{Parameters, RoundContext};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ExtensionCause, Fold, Ledger, RoundClock, RoundCommand, changes::Changes, subject::AbortStep,
+    CheckedFold, ExtensionCause, Fold, Ledger, RoundClock, RoundCommand, changes::Changes,
+    subject::AbortStep,
 };
 use crate::{
     AbortReason, Announcement, BlobRef, Body, Certificate, Committee, CoordinatorId, Endorsed,
@@ -57,6 +58,8 @@ pub struct Round {
     pub ledger: Ledger,
     /// The latest durable sum of the first acceptances, before the seal.
     pub fold: Option<Fold>,
+    /// The latest such sum that a majority has checked. It is `fold`, unless an earlier release or a liar has logged that.
+    pub checked_fold: Option<Arc<Endorsed<CheckedFold>>>,
     /// The sum of the accepted masked updates. It is set by the seal, and only a sealed set may be unmasked.
     pub masked_sum: Option<BlobRef>,
     /// The abort that awaits the signers' votes.
@@ -87,6 +90,7 @@ impl Round {
             phase: Phase::Open,
             ledger: Ledger::default(),
             fold: None,
+            checked_fold: None,
             masked_sum: None,
             abort_request: None,
             dismissed_abort_count: 0,
@@ -152,6 +156,9 @@ impl Round {
                 self.phase = Phase::Closed
             }
             (RoundCommand::Fold(fold), Phase::Open | Phase::Closed) => self.record_fold(fold),
+            (RoundCommand::CheckFold(signed), Phase::Open | Phase::Closed | Phase::Sealed) => {
+                self.record_checked_fold(signed)
+            }
             // The accepted set only grows, so an equal count means an equal set.
             (
                 RoundCommand::Seal {

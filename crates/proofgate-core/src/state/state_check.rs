@@ -494,6 +494,8 @@ impl ClusterState {
         require_support("round", is_next)?;
         // A false signature would count toward the majority that honest signers complete.
         round.announcement.verify_signatures(&round.committee)?;
+        let mut folds = round.checked_fold.iter();
+        require_support("fold", folds.all(|signed| round.verify_fold(signed)))?;
         let orders = self.operator_chain.get_orders();
         let Some(orders) = RoundOrders::verify(
             consortium,

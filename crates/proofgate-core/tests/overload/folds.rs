@@ -1,30 +1,33 @@
 //! Runs the folds that the real [`FoldScheduler`] plans, as flows that compete with the bodies.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use proofgate_core::{closing::*, state::*, timeouts::HEARTBEAT_INTERVAL, *};
+use proofgate_core::{folding::*, state::*, timeouts::HEARTBEAT_INTERVAL, *};
 
 use crate::{
-    leader::MAJORITY,
     resources::{Flow, Kind},
-    support::create_blob,
+    support::{create_blob, folds::*},
     world::{End, World},
 };
 
 #[derive(Default)]
 pub struct Folds {
     pub scheduler: FoldScheduler,
-    running: Option<RunningFold>,
-    is_committing: bool,
+    running: BTreeMap<u64, RunningFold>,
 }
 
 struct RunningFold {
-    plan: FoldPlan,
-    started_at: Duration,
+    plan: Arc<FoldPlan>,
+    checked: CheckedFold,
+    tally: FoldTally,
+    /// The start of the leader's current calls.
+    polled_at: Duration,
+    /// The bytes that each node has received from other machines since then.
+    received_bytes: BTreeMap<Principal, f64>,
     parts: Vec<Part>,
 }
 
-/// The bytes of a sum that one node sends to another, or that a coordinator writes.
+/// The bytes that one node sends to another, or that a coordinator writes.
 struct Part {
     stage: Stage,
     from: Principal,
@@ -36,45 +39,21 @@ struct Part {
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 enum Stage {
+    Source,
     Reduce,
     Fetch,
     Write,
 }
 
+const HASH_BYTES: f64 = 32.0;
+
 impl RunningFold {
-    fn is_ready(&self, part: &Part) -> bool {
-        let is_input = |other: &Part| other.stage < part.stage && other.to == part.from;
-        (self.parts.iter()).all(|other| other.remaining_bytes < 1.0 || !is_input(other))
+    fn list_open(&self) -> impl Iterator<Item = &Part> {
+        self.parts.iter().filter(|it| it.remaining_bytes >= 1.0)
     }
 
-    /// Applies the timeouts as the reducers, the coordinators and the leader do.
-    fn find_result(&self, now: Duration) -> Option<Result<BlobRef, FoldError>> {
-        let (age, plan) = (now - self.started_at, &self.plan);
-        let open = self.parts.iter().filter(|it| it.remaining_bytes >= 1.0);
-        let is_written = |it: &&Part| it.stage == Stage::Write && it.remaining_bytes < 1.0;
-        if self.parts.iter().filter(is_written).count() >= MAJORITY {
-            return Some(Ok(create_blob(&plan.participant_count)));
-        }
-        let has_reducers = !plan.is_direct && plan.shares.len() > 1;
-        let is_late = |part: &&Part| match part.stage {
-            Stage::Fetch if has_reducers => age > plan.range_timeout * 3 / 2,
-            Stage::Reduce | Stage::Fetch => age > plan.range_timeout,
-            Stage::Write => false,
-        };
-        let late = Vec::from_iter(open.filter(is_late));
-        let has_input =
-            |write: &&Part| write.stage == Stage::Write && late.iter().all(|it| it.to != write.to);
-        if late.iter().any(|it| it.stage == Stage::Reduce)
-            || self.parts.iter().filter(has_input).count() < MAJORITY
-        {
-            let count_parts = |node| late.iter().filter(|it| it.from == node).count();
-            let slowest = late
-                .iter()
-                .map(|it| it.from)
-                .max_by_key(|&it| count_parts(it));
-            return slowest.map(|node| Err(FoldError::Holder(node)));
-        }
-        (age > plan.timeout).then_some(Err(FoldError::NoMajority))
+    fn is_ready(&self, part: &Part) -> bool {
+        !(self.list_open()).any(|other| other.stage < part.stage && other.to == part.from)
     }
 }
 
@@ -82,7 +61,8 @@ impl World {
     pub fn list_fold_flows(&self) -> Vec<Flow> {
         let create_flow = |part: &Part| {
             let [from, to] = [part.from, part.to].map(|node| self.nodes[&node].machine);
-            let is_running = part.start_at.is_some_and(|time| time <= self.now);
+            let is_running = part.start_at.is_some_and(|time| time <= self.now)
+                && !(self.nodes[&part.from].is_dead || self.nodes[&part.to].is_dead);
             Flow {
                 demand_bytes: part.remaining_bytes * f64::from(is_running),
                 weight: 1.0,
@@ -93,15 +73,22 @@ impl World {
                 },
             }
         };
-        let parts = self.leader.folds.running.iter().flat_map(|it| &it.parts);
+        let parts = self.leader.folds.running.values().flat_map(|it| &it.parts);
         parts.map(create_flow).collect()
     }
 
     /// `shares` are the bytes that the flows of [`Self::list_fold_flows`] have moved.
     pub fn step_fold(&mut self, shares: &[f64]) {
-        let mut result = None;
-        if let Some(mut fold) = self.leader.folds.running.take() {
-            (fold.parts.iter_mut().zip(shares)).for_each(|(it, bytes)| it.remaining_bytes -= bytes);
+        let (mut running, mut shares) = (
+            std::mem::take(&mut self.leader.folds.running),
+            shares.iter(),
+        );
+        let mut events = Vec::new();
+        for (&id, fold) in &mut running {
+            for (part, bytes) in fold.parts.iter_mut().zip(&mut shares) {
+                part.remaining_bytes -= bytes;
+                *fold.received_bytes.entry(part.to).or_default() += bytes;
+            }
             for index in 0..fold.parts.len() {
                 let part = &fold.parts[index];
                 if part.start_at.is_none() && fold.is_ready(part) {
@@ -109,89 +96,131 @@ impl World {
                     fold.parts[index].start_at = delay.map(|delay| self.now + delay);
                 }
             }
-            result = fold.find_result(self.now);
-            self.report.failed_fold_count += u32::from(matches!(result, Some(Err(_))));
-            self.leader.folds.running = result.is_none().then_some(fold);
+            events.extend(self.collect_replies(fold).map(|outcome| (id, outcome)));
         }
-        if result.is_some() || (self.now.as_millis()).is_multiple_of(HEARTBEAT_INTERVAL.as_millis())
-        {
-            self.step_scheduler(result);
+        self.leader.folds.running = running;
+        for (id, outcome) in events {
+            self.report.failed_fold_count += u32::from(!matches!(outcome, FoldOutcome::Stored(_)));
+            self.step_scheduler(Some((id, FoldEvent::Replied(outcome))));
+        }
+        let is_due = (self.leader.folds.scheduler.get_wake_time()).is_some_and(|it| it <= self.now);
+        if is_due || (self.now.as_millis()).is_multiple_of(HEARTBEAT_INTERVAL.as_millis()) {
+            self.step_scheduler(None);
         }
     }
 
-    fn step_scheduler(&mut self, result: Option<Result<BlobRef, FoldError>>) {
-        let (health, state, round) = (
-            self.build_health(),
-            &self.cluster.state,
-            self.cluster.get_round(),
-        );
+    /// Replies as the coordinators do: at once when the sum is written, and otherwise after each hedge delay.
+    fn collect_replies(&self, fold: &mut RunningFold) -> Option<FoldOutcome> {
+        let (delay, mut outcome) = (fold.plan.hedge_delay, None);
+        let is_poll_due = self.now >= fold.polled_at + delay;
+        let is_written = |it: &&Part| it.stage == Stage::Write && it.remaining_bytes < 1.0;
+        let written = Vec::from_iter(fold.parts.iter().filter(is_written).map(|it| it.to));
+        for node in self.list_coordinators() {
+            let member = CoordinatorId(node.id);
+            let reply = if written.contains(&node) && written.len() >= crate::leader::MAJORITY {
+                Some(sign_fold(member, fold.checked))
+            } else if !is_poll_due {
+                continue;
+            } else {
+                let calls =
+                    (fold.list_open()).filter(|it| it.stage == Stage::Fetch && it.to == node);
+                let received = (
+                    *fold.received_bytes.get(&node).unwrap_or(&0.0) as u64,
+                    delay,
+                );
+                let registry = &self.cluster.state.registry;
+                let late_nodes = select_late_nodes(calls.map(|it| it.from), received, registry);
+                (!self.nodes[&node].is_dead).then_some(FoldReply::Running { late_nodes })
+            };
+            outcome = fold.tally.record_reply(member, reply);
+        }
+        if is_poll_due {
+            (fold.polled_at, fold.received_bytes) = (self.now, BTreeMap::new());
+        }
+        outcome
+    }
+
+    fn step_scheduler(&mut self, event: Option<(u64, FoldEvent)>) {
+        let (health, round) = (self.build_health(), self.cluster.get_round());
+        let (number, folds) = (round.get_number(), &mut self.leader.folds);
         let inputs = FoldInputs {
             health: &health,
-            registry: &state.registry,
+            registry: &self.cluster.state.registry,
             queue: &self.leader.queue,
-            classes: &state.derive_current_classes(),
             audit_failure_count: None,
-            is_committing: self.leader.folds.is_committing,
         };
-        match (self.leader.folds.scheduler).step(round, inputs, result, self.now) {
-            FoldAction::Wait(_) => {}
-            FoldAction::Start(plan) => self.start_fold(plan),
-            FoldAction::Commit(command) => {
-                let accepted = match &command {
-                    RoundCommand::Accept { decisions, .. } => decisions.submissions.clone(),
-                    _ => Vec::new(),
-                };
-                self.leader.folds.is_committing = true;
-                self.commit(
-                    vec![Command::Round(round.get_number(), command)],
-                    move |world, is_committed| {
-                        world.leader.folds.is_committing = false;
-                        if is_committed {
-                            world.leader.queue.remove_submissions(&accepted);
-                        }
-                    },
-                );
+        let actions = folds.scheduler.step(round, inputs, event, self.now);
+        (folds.running).retain(|&id, _| folds.scheduler.is_running(id));
+        for action in actions {
+            match action {
+                FoldAction::Start(id, plan) => self.start_fold(id, plan),
+                FoldAction::Commit(id, commands) => self.commit_fold(id, number, commands),
             }
         }
     }
 
-    fn start_fold(&mut self, plan: FoldPlan) {
-        let parameters = self.cluster.get_round().to_context().parameters;
-        let sum_bytes = parameters.get_masked_update_len() as f64;
-        let part_bytes = sum_bytes
-            / if plan.is_direct {
-                1.0
-            } else {
-                plan.shares.len() as f64
+    fn commit_fold(&mut self, id: u64, number: u64, commands: Vec<RoundCommand>) {
+        let commands = commands.into_iter().map(|it| Command::Round(number, it));
+        self.commit(commands.collect(), move |world, is_committed| {
+            let event = match is_committed {
+                true => FoldEvent::Committed,
+                false => FoldEvent::CommitFailed,
             };
-        let mut parts = Vec::new();
-        let mut add_part = |stage, from, to, remaining_bytes| {
-            parts.push(Part {
-                stage,
-                from,
-                to,
-                remaining_bytes,
-                start_at: None,
-            })
+            world.step_scheduler(Some((id, event)));
+        });
+    }
+
+    fn start_fold(&mut self, id: u64, plan: Arc<FoldPlan>) {
+        let (state, round) = (&self.cluster.state, self.cluster.get_round());
+        let sum_bytes = round.to_context().parameters.get_masked_update_len() as f64;
+        let mut bytes = BTreeMap::new();
+        let mut add_bytes = |stage: Stage, from, to, count: f64| {
+            bytes
+                .entry((stage as u8, from, to))
+                .or_insert((stage, 0.0))
+                .1 += count;
         };
-        for &holder in plan.shares.keys() {
-            for &reducer in plan
-                .shares
-                .keys()
-                .filter(|&&it| !plan.is_direct && it != holder)
-            {
-                add_part(Stage::Reduce, holder, reducer, part_bytes);
+        let get_site = |node| state.registry.get_site(node);
+        let coordinators = self.list_coordinators();
+        for pair in derive_work(state, &plan).unwrap().pairs {
+            let sites = pair
+                .each_ref()
+                .map(|it| get_site(*it.shares.keys().next().unwrap()));
+            for (site, shares) in sites.iter().zip(&pair) {
+                let range_bytes = sum_bytes / shares.shares.len() as f64;
+                for (&node, ids) in &shares.shares {
+                    for (source, _) in ids.iter().filter_map(|id| shares.sources.get(&id.bank)) {
+                        add_bytes(Stage::Source, *source, node, sum_bytes);
+                    }
+                    for &reducer in shares.shares.keys().filter(|&&it| it != node) {
+                        add_bytes(Stage::Reduce, node, reducer, range_bytes);
+                    }
+                    for &member in &coordinators {
+                        let sent_bytes = match sites.contains(&get_site(member)) {
+                            true => range_bytes * f64::from(*site == get_site(member)),
+                            false => range_bytes / 2.0,
+                        };
+                        add_bytes(Stage::Fetch, node, member, sent_bytes + HASH_BYTES);
+                    }
+                }
             }
         }
-        for node in (self.list_coordinators().into_iter()).filter(|it| !self.nodes[it].is_dead) {
-            (plan.shares.keys()).for_each(|&it| add_part(Stage::Fetch, it, node, part_bytes));
-            add_part(Stage::Write, node, node, sum_bytes);
-        }
-        let started_at = self.now;
-        self.leader.folds.running = Some(RunningFold {
-            plan,
-            started_at,
-            parts,
+        (coordinators.iter()).for_each(|&it| add_bytes(Stage::Write, it, it, sum_bytes));
+        let parts = (bytes.into_iter()).map(|((_, from, to), (stage, remaining_bytes))| Part {
+            stage,
+            from,
+            to,
+            remaining_bytes,
+            start_at: None,
         });
+        let fold = RunningFold {
+            checked: describe_fold(state, &plan, create_blob(&id)),
+            tally: FoldTally::new(round.committee.clone()),
+            plan,
+            polled_at: self.now,
+            received_bytes: BTreeMap::new(),
+            parts: parts.collect(),
+        };
+        self.leader.folds.running.insert(id, fold);
     }
 }

@@ -89,8 +89,7 @@ fn throughput_holds_on_overloaded_links() {
 }
 
 #[test]
-#[should_panic(expected = "coordinators store bodies")]
-fn known_issue_throughput_holds_on_overloaded_cpus() {
+fn throughput_holds_on_overloaded_cpus() {
     for factor in LOAD_FACTORS {
         check_overload(&create_overload(&[Kind::Cpu], factor));
     }
@@ -149,8 +148,7 @@ fn delay_that_uploads_do_not_cause_costs_little() {
 }
 
 #[test]
-#[should_panic(expected = "a slow site costs more")]
-fn known_issue_slow_site_costs_at_most_two_seconds_more_than_a_lost_one() {
+fn slow_site_costs_at_most_two_seconds_more_than_a_lost_one() {
     for scenario in [Scenario::create_light(), create_large_model()] {
         let scenario =
             (scenario.with_rate(LINK, 1_000.0 * MBIT)).with_rate(&[Kind::Disk], 250.0 * MIB);

@@ -1,27 +1,50 @@
 //! Folds: the leader's scheduler, and what a fold in the log protects.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use proofgate_core::{closing::*, decision::*, state::*, timeouts::*, *};
+use proofgate_core::{decision::*, folding::*, state::*, timeouts::*, *};
 
 use crate::{
     assert_matches,
     closing::start_cluster,
-    support::{cluster::*, driver::*, proofs::*, *},
+    support::{cluster::*, driver::*, folds::*, proofs::*, *},
 };
 
-/// A round of 20 s with two acceptances, whose bodies are on ingest nodes 1 and 2.
-struct Scenario {
-    cluster: Cluster,
-    leader: TestLeader,
+/// A round of 20 s with two acceptances and no fold. Their bodies are on ingest nodes 1 and 2.
+pub struct Scenario {
+    pub cluster: Cluster,
+    pub leader: TestLeader,
     scheduler: FoldScheduler,
     queue: AcceptanceQueue,
     audit_failure_count: Option<usize>,
-    is_committing: bool,
+    /// The commits that wait, while it is set.
+    held_commits: Option<Vec<(u64, Vec<RoundCommand>)>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct StartedFold {
+    id: u64,
+    pub plan: Arc<FoldPlan>,
+}
+
+impl StartedFold {
+    /// Returns the numbers of updates in the base and of added bodies, and the ids of the holders that are read.
+    fn describe(&self) -> (u32, usize, Vec<u32>) {
+        let holders = self
+            .plan
+            .list_adders()
+            .map(|it| it.source.unwrap_or(it.node).id);
+        let holders = Vec::from_iter(BTreeSet::from_iter(holders));
+        (
+            self.plan.count_base_participants(),
+            self.plan.adders.len(),
+            holders,
+        )
+    }
 }
 
 impl Scenario {
-    fn start() -> Self {
+    pub fn start() -> Self {
         let cluster = start_cluster(20_000);
         Self {
             leader: TestLeader::new(&cluster),
@@ -29,53 +52,77 @@ impl Scenario {
             scheduler: FoldScheduler::default(),
             queue: AcceptanceQueue::default(),
             audit_failure_count: None,
-            is_committing: false,
+            held_commits: None,
         }
     }
 
-    /// Steps the scheduler, and applies its commands, until it waits or starts a fold.
-    fn step(&mut self, mut result: Option<Result<BlobRef, FoldError>>) -> FoldAction {
-        loop {
-            let inputs = FoldInputs {
-                health: &self.leader.health,
-                registry: &self.cluster.state.registry,
-                queue: &self.queue,
-                classes: &self.cluster.state.derive_current_classes(),
-                audit_failure_count: self.audit_failure_count,
-                is_committing: self.is_committing,
-            };
-            let (round, now) = (self.cluster.get_round(), self.leader.now);
-            match self.scheduler.step(round, inputs, result.take(), now) {
-                FoldAction::Commit(command) => {
-                    if let RoundCommand::Accept { decisions, .. } = &command {
-                        self.queue.remove_submissions(&decisions.submissions);
-                    }
-                    self.cluster.apply_to_round(command);
-                }
-                action => return action,
+    /// Starts with a fold of the two acceptances in the log.
+    fn start_folded() -> (Self, BlobRef) {
+        let mut scenario = Self::start();
+        let fold = scenario.start_fold();
+        assert_eq!(fold.describe(), (0, 2, vec![1, 2]));
+        let sum = scenario.complete_fold(&fold, "first");
+        (scenario, sum)
+    }
+
+    /// Steps the scheduler, and applies its commands. Returns the fold that it starts.
+    fn step(&mut self, event: Option<(u64, FoldEvent)>) -> Option<StartedFold> {
+        let inputs = FoldInputs {
+            health: &self.leader.health,
+            registry: &self.cluster.state.registry,
+            queue: &self.queue,
+            audit_failure_count: self.audit_failure_count,
+        };
+        let (round, now, mut started) = (self.cluster.get_round(), self.leader.now, None);
+        for action in self.scheduler.step(round, inputs, event, now) {
+            match (action, &mut self.held_commits) {
+                (FoldAction::Start(id, plan), _) => started = Some(StartedFold { id, plan }),
+                (FoldAction::Commit(id, commands), Some(held)) => held.push((id, commands)),
+                (FoldAction::Commit(id, commands), None) => started = self.commit(id, commands),
             }
         }
+        started
     }
 
-    /// Waits until the scheduler starts a fold, and returns its base, holders and body count.
-    fn start_fold(&mut self) -> (Option<BlobRef>, Vec<Principal>, usize) {
-        describe_plan(&self.wait_for_plan())
+    fn commit(&mut self, id: u64, commands: Vec<RoundCommand>) -> Option<StartedFold> {
+        for command in commands {
+            if let RoundCommand::Accept { decisions, .. } = &command {
+                self.queue.remove_submissions(&decisions.submissions);
+            }
+            self.cluster.apply_to_round(command);
+        }
+        self.step(Some((id, FoldEvent::Committed)))
     }
 
-    fn wait_for_plan(&mut self) -> FoldPlan {
-        let mut action = self.step(None);
-        if let FoldAction::Wait(Some(time)) = action {
-            self.leader.now = time;
-            action = self.step(None);
+    /// Advances the time until the scheduler starts a fold.
+    pub fn start_fold(&mut self) -> StartedFold {
+        loop {
+            if let Some(started) = self.step(None) {
+                return started;
+            }
+            self.leader.now = self.scheduler.get_wake_time().expect("a fold is due");
+            assert!(self.leader.now < Duration::from_secs(600));
         }
-        match action {
-            FoldAction::Start(plan) => plan,
-            action => panic!("expected a fold, found {action:?}"),
-        }
+    }
+
+    fn reply(&mut self, fold: &StartedFold, outcome: FoldOutcome) -> Option<StartedFold> {
+        self.step(Some((fold.id, FoldEvent::Replied(outcome))))
+    }
+
+    /// Returns the fold that follows `error`.
+    fn fail_fold(&mut self, fold: &StartedFold, error: FoldError) -> StartedFold {
+        (self.reply(fold, FoldOutcome::Failed(vec![error]))).unwrap_or_else(|| self.start_fold())
+    }
+
+    fn complete_fold(&mut self, fold: &StartedFold, name: &str) -> BlobRef {
+        let checked = describe_fold(&self.cluster.state, &fold.plan, create_blob(&name));
+        let outcome = store_fold(self.cluster.get_round(), checked);
+        assert_matches!(self.reply(fold, outcome), None);
+        create_blob(&name)
     }
 
     /// Stores the body of `bank` on the ingest nodes `holders`, and queues its acceptance.
-    fn verify_body(&mut self, bank: u32, holders: [u32; 2]) -> SubmissionId {
+    pub fn verify_body(&mut self, bank: u32, holders: [u32; 2]) -> SubmissionId {
         self.verify_submission(self.cluster.prepare(bank, ProofKind::Valid(0)), holders)
     }
 
@@ -108,206 +155,170 @@ impl Scenario {
         (round.ledger.get_accepted_count(), round.get_folded_count())
     }
 
-    /// Runs folds that each need `fold_duration`, for 10 minutes at most, and calls `disturb` before each tick.
-    /// Returns whether one has completed.
-    fn run_slow_folds(&mut self, fold_duration: Duration, disturb: impl Fn(&mut Self)) -> bool {
-        let mut running = None;
-        while self.get_counts().1 == 0 && self.leader.now < Duration::from_secs(600) {
+    /// Runs folds that each need `duration`, and meanwhile name their holders as late. Returns the time at which the
+    /// first is logged, and the number of folds.
+    fn run_slow_folds(&mut self, duration: Duration) -> (Duration, usize) {
+        let mut folds = vec![(self.start_fold(), self.leader.now)];
+        while self.get_counts().1 == 0 {
             self.leader.now += TICK_INTERVAL;
-            disturb(self);
             let now = self.leader.now;
-            let ended = running.take_if(|&mut (end_at, _)| end_at <= now);
-            if let FoldAction::Start(plan) = self.step(ended.map(|(_, result)| result)) {
-                let timeout = FoldError::Holder(describe_plan(&plan).1[0]);
-                running = Some(match plan.range_timeout < fold_duration {
-                    true => (now + plan.range_timeout, Err(timeout)),
-                    false => (now + fold_duration, Ok(create_blob(&"slow"))),
-                });
+            for (fold, started_at) in folds.clone() {
+                let holders = fold.describe().2.into_iter().map(get_ingest);
+                let overdue = FoldOutcome::Overdue(holders.map(FoldError::Holder).collect());
+                match now - started_at {
+                    _ if !self.scheduler.is_running(fold.id) => {}
+                    age if age >= duration => _ = self.complete_fold(&fold, "slow"),
+                    age if age < fold.plan.hedge_delay => {}
+                    _ => folds.extend(self.reply(&fold, overdue).map(|it| (it, now))),
+                }
             }
         }
-        self.get_counts().1 > 0
+        (self.leader.now, folds.len())
     }
-
-    fn complete_fold(&mut self, name: &str) -> BlobRef {
-        assert_matches!(self.step(Some(Ok(create_blob(&name)))), FoldAction::Wait(_));
-        create_blob(&name)
-    }
-}
-
-fn describe_plan(plan: &FoldPlan) -> (Option<BlobRef>, Vec<Principal>, usize) {
-    let body_count = plan.shares.values().map(Vec::len).sum();
-    (plan.base, plan.shares.keys().copied().collect(), body_count)
 }
 
 #[test]
-fn each_fold_adds_only_the_new_acceptances_after_an_interval() {
+fn each_fold_adds_only_the_new_acceptances_after_a_pause_as_long_as_the_work() {
     let mut scenario = Scenario::start();
-    assert_eq!(scenario.start_fold(), (None, vec![get_ingest(1)], 2));
-    let first = scenario.complete_fold("first");
-    assert_matches!(scenario.step(None), FoldAction::Wait(None));
-    scenario.cluster.accept_banks(2..3);
-    assert_eq!(scenario.start_fold(), (Some(first), vec![get_ingest(1)], 1));
-    assert_eq!(scenario.leader.now, TICK_INTERVAL);
-    let second = scenario.complete_fold("second");
+    let work = Duration::from_millis(30);
+    let mut fold = scenario.start_fold();
+    for (bank, pause) in [(2, Duration::ZERO), (3, work)] {
+        scenario.leader.now += work;
+        scenario.complete_fold(&fold, "earlier");
+        let ended_at = scenario.leader.now;
+        scenario.verify_body(bank, [1, 2]);
+        fold = scenario.start_fold();
+        assert_eq!(fold.describe(), (bank, 1, vec![1, 2]));
+        assert_eq!(scenario.leader.now - ended_at, pause);
+    }
+    let last = scenario.complete_fold(&fold, "last");
 
     scenario.cluster.close();
-    assert_matches!(scenario.step(None), FoldAction::Wait(None));
+    assert_matches!(scenario.step(None), None);
     let round = scenario.cluster.get_round();
-    assert_eq!(
-        (round.phase, round.masked_sum),
-        (Phase::Sealed, Some(second))
-    );
+    assert_eq!((round.phase, round.masked_sum), (Phase::Sealed, Some(last)));
 }
 
 #[test]
-fn final_fold_replaces_a_running_one_only_if_that_is_incomplete() {
-    for is_complete in [true, false] {
-        let mut scenario = Scenario::start();
-        scenario.start_fold();
-        if !is_complete {
-            scenario.cluster.accept_banks(2..3);
-            assert_matches!(scenario.step(None), FoldAction::Wait(Some(_)));
-        }
-        scenario.cluster.close();
-        match scenario.step(None) {
-            FoldAction::Start(plan) => assert!(!is_complete && plan.participant_count == 3),
-            _ => assert!(is_complete),
-        }
-        let sum = scenario.complete_fold("sum");
-        assert_eq!(scenario.cluster.get_round().masked_sum, Some(sum));
+fn folds_overlap_between_distant_sites_and_are_logged_in_order() {
+    let (mut scenario, _) = Scenario::start_folded();
+    scenario.leader.health.timeouts = Timeouts::from_round_trip_ms(200);
+    let folds = [2, 3, 4].map(|bank| {
+        scenario.verify_body(bank, [1, 2]);
+        scenario.start_fold()
+    });
+    assert_eq!(folds.each_ref().map(|it| it.describe().0), [2, 3, 4]);
+    assert_eq!(scenario.leader.now, Duration::from_millis(300));
+    scenario.held_commits = Some(Vec::new());
+    for (index, expected_count) in [(1, 0), (0, 2), (2, 3)] {
+        scenario.complete_fold(&folds[index], "sum");
+        assert_eq!(
+            scenario.held_commits.as_ref().unwrap().len(),
+            expected_count
+        );
     }
+    for (id, commands) in scenario.held_commits.take().unwrap() {
+        scenario.commit(id, commands);
+    }
+    assert_eq!(scenario.get_counts(), (5, 5));
 }
 
 #[test]
-fn final_fold_builds_on_a_durable_sum_whose_commit_has_not_returned() {
+fn only_the_final_fold_starts_beside_a_late_one() {
     let mut scenario = Scenario::start();
-    assert!(!scenario.wait_for_plan().is_direct);
-    scenario.is_committing = true;
-    let first = scenario.complete_fold("first");
-    assert_eq!(scenario.cluster.get_round().fold, None);
-    scenario.cluster.accept_banks(2..3);
+    let first = scenario.start_fold();
+    scenario.verify_body(2, [1, 2]);
+    scenario.leader.now += Duration::from_secs(1);
+    assert_matches!(scenario.step(None), None);
     scenario.cluster.close();
-    let plan = scenario.wait_for_plan();
-    assert_eq!(describe_plan(&plan), (Some(first), vec![get_ingest(1)], 1));
-    assert!(plan.is_direct && scenario.leader.now.is_zero());
-    scenario.is_committing = false;
-    let last = scenario.complete_fold("last");
-    assert_eq!(scenario.cluster.get_round().masked_sum, Some(last));
+    let last = scenario.step(None).unwrap();
+    assert_eq!(last.describe(), (2, 1, vec![1, 2]));
+    scenario.complete_fold(&first, "first");
+    let sum = scenario.complete_fold(&last, "last");
+    assert_eq!(scenario.cluster.get_round().masked_sum, Some(sum));
 }
 
 #[test]
-fn range_timeout_is_short_until_folds_fail_or_take_longer() {
-    let mut scenario = Scenario::start();
-    let initial = scenario.wait_for_plan().range_timeout;
-    assert!(initial < Duration::from_secs(1), "{initial:?}");
-    scenario.step(Some(Err(FoldError::Holder(get_ingest(1)))));
-    assert_eq!(scenario.wait_for_plan().range_timeout, initial * 2);
-    scenario.leader.now += Duration::from_secs(3);
-    scenario.complete_fold("slow");
-    scenario.cluster.accept_banks(2..3);
-    assert_eq!(
-        scenario.wait_for_plan().range_timeout,
-        Duration::from_secs(6)
-    );
-}
-
-#[test]
-fn holder_that_fails_or_goes_silent_is_replaced_by_its_partner() {
-    for is_silent in [false, true] {
+fn holder_that_fails_is_late_or_goes_silent_is_replaced_by_a_reader_of_its_partner() {
+    let errors = vec![FoldError::Holder(get_ingest(1))];
+    let outcomes = [FoldOutcome::Failed, FoldOutcome::Overdue].map(|it| Some(it(errors.clone())));
+    for outcome in outcomes.into_iter().chain([None]) {
         let mut scenario = Scenario::start();
-        scenario.start_fold();
-        if is_silent {
-            scenario.leader.get_node(get_ingest(1)).silence = Duration::from_millis(500);
-        } else {
-            scenario.step(Some(Err(FoldError::Holder(get_ingest(1)))));
+        let first = scenario.start_fold();
+        scenario.leader.now += TICK_INTERVAL;
+        let is_kept = !matches!(outcome, Some(FoldOutcome::Failed(_)));
+        if outcome.is_none() {
+            scenario.leader.get_node(get_ingest(1)).silence = NODE_DOWN_TIMEOUT;
         }
-        assert_eq!(scenario.start_fold(), (None, vec![get_ingest(2)], 2));
-        assert!(scenario.leader.now < TICK_INTERVAL);
+        let second = scenario.step(outcome.map(|it| (first.id, FoldEvent::Replied(it))));
+        let second = second.unwrap();
+        assert_eq!(second.describe(), (0, 2, vec![2]));
+        assert!(!second.plan.collect_nodes().contains(&get_ingest(1)));
+        assert_eq!(scenario.scheduler.is_running(first.id), is_kept);
+        scenario.complete_fold(&second, "sum");
+        assert_eq!(scenario.get_counts(), (2, 2));
+        assert!(!scenario.scheduler.is_running(first.id));
     }
 }
 
-/// A fold fills its holder's link, which delays that holder's heartbeats.
+/// As on thin links, or with slow disks. Each replacement is as slow, and adds load.
 #[test]
-fn fold_completes_although_its_holders_are_silent_in_turn() {
-    let delay_heartbeats = |scenario: &mut Scenario| {
-        let silent_id = 1 + scenario.leader.now.as_secs() as u32 % 2;
-        for id in 1..=2 {
-            scenario.leader.get_node(get_ingest(id)).silence =
-                Duration::from_secs((id == silent_id).into());
+fn slow_fold_is_never_restarted() {
+    for seconds in [5, 15, 60, 600] {
+        let duration = Duration::from_secs(seconds);
+        let (logged_at, fold_count) = Scenario::start().run_slow_folds(duration);
+        assert_eq!(logged_at, duration);
+        assert!(fold_count as u64 <= 5 + seconds / 20, "{fold_count} folds");
+    }
+}
+
+#[test]
+fn site_whose_sums_are_always_wrong_is_left_out_after_two_folds_at_most() {
+    for liar in [1, 2].map(get_ingest) {
+        let mut scenario = Scenario::start();
+        let mut fold = scenario.start_fold();
+        for failure_count in 0.. {
+            let mut pairs = fold.plan.adders.iter().map(|it| (it.0.node, it.1.node));
+            let Some((first, second)) = pairs.find(|it| it.0 == liar || it.1 == liar) else {
+                break;
+            };
+            assert!(failure_count < 2);
+            fold = scenario.fail_fold(&fold, FoldError::Mismatch(first, second));
         }
-    };
-    assert!(Scenario::start().run_slow_folds(Duration::from_secs(5), delay_heartbeats));
-}
-
-/// The sum is too small to get time for a thin link, so only the backoff extends the timeouts.
-#[test]
-fn slow_fold_of_a_small_sum_completes() {
-    assert!(Scenario::start().run_slow_folds(Duration::from_secs(15), |_| ()));
-}
-
-/// Runs folds of 2,000,000 coordinates that each need 60 s, as on 6 Mbit/s. Returns whether one has completed.
-fn run_folds_on_thin_links(term_ms: u128) -> bool {
-    let mut scenario = Scenario::start();
-    let round = scenario.cluster.state.round.as_mut().unwrap();
-    Arc::make_mut(&mut round.announcement)
-        .statement
-        .plan
-        .dimension = 2_000_000;
-    scenario.run_slow_folds(Duration::from_secs(60), |scenario| {
-        if scenario.leader.now.as_millis().is_multiple_of(term_ms) {
-            scenario.scheduler = FoldScheduler::default();
-        }
-    })
-}
-
-#[test]
-fn fold_on_thin_links_completes_within_a_term_that_is_little_longer() {
-    assert!(run_folds_on_thin_links(65_000));
-}
-
-/// Full links also cause elections, and each leader starts the fold again.
-#[test]
-#[should_panic(expected = "known issue: no fold completes on thin links")]
-fn known_issue_fold_on_thin_links_survives_elections() {
-    assert!(
-        run_folds_on_thin_links(30_000),
-        "known issue: no fold completes on thin links"
-    );
+        assert!(scenario.leader.now < NODE_DOWN_TIMEOUT);
+    }
 }
 
 #[test]
 fn missing_base_is_recomputed_from_the_bodies() {
-    let mut scenario = Scenario::start();
-    scenario.start_fold();
-    scenario.complete_fold("lost");
-    scenario.cluster.accept_banks(2..3);
-    scenario.start_fold();
-    scenario.step(Some(Err(FoldError::BaseMissing)));
-    assert_eq!(scenario.start_fold(), (None, vec![get_ingest(1)], 3));
+    let (mut scenario, _) = Scenario::start_folded();
+    scenario.verify_body(2, [1, 2]);
+    let fold = scenario.start_fold();
+    let recount = scenario.fail_fold(&fold, FoldError::BaseMissing);
+    assert_eq!(recount.describe(), (0, 3, vec![1, 2]));
 }
 
 #[test]
-fn each_failed_audit_starts_one_recount_without_another_site() {
-    let mut scenario = Scenario::start();
+fn each_failed_audit_starts_one_recount() {
+    let (mut scenario, _) = Scenario::start_folded();
     scenario.cluster.close();
-    scenario.start_fold();
-    scenario.complete_fold("wrong");
-    for (failure_count, holder, name) in [(1, 2, "wrong"), (3, 1, "right")] {
+    scenario.step(None);
+    for (failure_count, name) in [(1, "wrong"), (3, "right")] {
         scenario.audit_failure_count = Some(failure_count);
-        assert_eq!(scenario.start_fold(), (None, vec![get_ingest(holder)], 2));
+        let recount = scenario.start_fold();
+        assert_eq!(recount.describe(), (0, 2, vec![1, 2]));
         scenario.audit_failure_count = Some(failure_count + 1);
-        let sum = scenario.complete_fold(name);
+        let sum = scenario.complete_fold(&recount, name);
         assert_eq!(scenario.cluster.get_round().masked_sum, Some(sum));
-        assert_matches!(scenario.step(None), FoldAction::Wait(None));
+        scenario.leader.now += TICK_INTERVAL;
+        assert_matches!(scenario.step(None), None);
     }
 }
 
 #[test]
 fn folded_bodies_survive_the_loss_of_every_holder_and_later_ones_do_not() {
     for has_later_body in [false, true] {
-        let mut scenario = Scenario::start();
-        scenario.start_fold();
-        scenario.complete_fold("sum");
+        let (mut scenario, _) = Scenario::start_folded();
         if has_later_body {
             scenario.cluster.accept_banks(2..3);
         }
@@ -316,8 +327,7 @@ fn folded_bodies_survive_the_loss_of_every_holder_and_later_ones_do_not() {
         }
         scenario.leader.run_for(&mut scenario.cluster, 40_000);
         // The coordinators may still reach a holder that is silent.
-        let is_tried = matches!(scenario.step(None), FoldAction::Start(_));
-        assert_eq!(is_tried, has_later_body);
+        assert_eq!(scenario.step(None).is_some(), has_later_body);
         let round = scenario.cluster.get_round();
         assert_eq!(round.phase == Phase::Sealed, !has_later_body);
         assert_eq!(
@@ -341,17 +351,16 @@ fn fold_is_ignored_if_it_is_older_or_exceeds_the_accepted_set() {
 
 #[test]
 fn lost_body_blocks_no_other_acceptance_and_is_refused_alone() {
-    let mut scenario = Scenario::start();
-    scenario.start_fold();
-    let first = scenario.complete_fold("first");
+    let (mut scenario, _) = Scenario::start_folded();
     let lost = scenario.verify_body(2, [1, 2]);
     let kept = scenario.verify_body(3, [2, 3]);
     for id in 1..=2 {
         scenario.leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT;
     }
-    assert_eq!(scenario.start_fold(), (Some(first), vec![get_ingest(3)], 1));
+    let fold = scenario.start_fold();
+    assert_eq!(fold.describe(), (2, 1, vec![3]));
     assert_eq!(scenario.get_counts(), (2, 2));
-    let second = scenario.complete_fold("second");
+    let second = scenario.complete_fold(&fold, "second");
     assert_matches!(scenario.get_status(kept), AttemptStatus::Accepted { .. });
     assert_eq!(scenario.get_counts(), (3, 3));
 
@@ -372,9 +381,7 @@ fn lost_body_blocks_no_other_acceptance_and_is_refused_alone() {
 #[test]
 fn lost_body_is_awaited_for_half_a_round_duration() {
     for is_reported in [false, true] {
-        let mut scenario = Scenario::start();
-        scenario.start_fold();
-        scenario.complete_fold("first");
+        let (mut scenario, _) = Scenario::start_folded();
         let (proof, submission) = scenario.cluster.prepare(2, ProofKind::Valid(0));
         let id = scenario.verify_submission((proof, submission.clone()), [1, 2]);
         for node in 1..=2 {
@@ -393,46 +400,36 @@ fn lost_body_is_awaited_for_half_a_round_duration() {
 
 #[test]
 fn silent_holders_are_tried_one_at_a_time() {
-    let mut scenario = Scenario::start();
-    scenario.start_fold();
-    scenario.complete_fold("first");
+    let (mut scenario, _) = Scenario::start_folded();
     scenario.verify_body(2, [1, 2]);
     let reachable = scenario.verify_body(3, [2, 3]);
     for id in 1..=3 {
         scenario.leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT;
     }
+    let mut fold = scenario.start_fold();
     for (holder, body_count) in [(1, 1), (2, 2)] {
-        let (_, holders, count) = scenario.start_fold();
-        assert_eq!((holders, count), (vec![get_ingest(holder)], body_count));
-        scenario.step(Some(Err(FoldError::Holder(get_ingest(holder)))));
+        assert_eq!(fold.describe(), (2, body_count, vec![holder]));
+        fold = scenario.fail_fold(&fold, FoldError::Holder(get_ingest(holder)));
     }
-    assert_eq!(scenario.wait_for_plan().decisions.submissions, [reachable]);
+    assert_eq!(fold.plan.pending, [reachable]);
 }
 
 #[test]
 fn fold_is_discarded_if_one_of_its_banks_is_revoked_meanwhile() {
-    let mut scenario = Scenario::start();
-    scenario.start_fold();
-    let first = scenario.complete_fold("first");
+    let (mut scenario, _) = Scenario::start_folded();
     let [revoked, kept] = [2, 3].map(|bank| scenario.verify_body(bank, [1, 2]));
-    let plan = scenario.wait_for_plan();
+    let fold = scenario.start_fold();
+    scenario.held_commits = Some(Vec::new());
+    scenario.complete_fold(&fold, "with the revoked bank");
     let revocation = Operation::Revoke(revoked.bank.into());
     scenario.cluster.operate(revocation).unwrap();
-    scenario.complete_fold("with the revoked bank");
-    // The command may also have been on its way already.
-    scenario.cluster.apply_to_round(RoundCommand::Accept {
-        decisions: plan.decisions,
-        fold: Fold {
-            participant_count: plan.participant_count,
-            masked_sum: create_blob(&"with the revoked bank"),
-        },
-    });
+    let next = scenario.start_fold();
+    assert_eq!((next.describe().0, &next.plan.pending), (2, &vec![kept]));
+    for command in scenario.held_commits.take().unwrap().remove(0).1 {
+        scenario.cluster.apply_to_round(command);
+    }
     assert_eq!(scenario.get_counts(), (2, 2));
-    let plan = scenario.wait_for_plan();
-    assert_eq!(
-        (plan.base, plan.decisions.submissions),
-        (Some(first), vec![kept])
-    );
+    assert_eq!(scenario.cluster.get_round().count_checked(), 2);
 }
 
 #[test]
@@ -443,8 +440,9 @@ fn fold_takes_one_submission_per_bank() {
     let key = derive_key(BankId(2), 0);
     let second = alter_header(&first, &key, |header| header.proof = Digest::default());
     scenario.verify_submission((proof, second), [1, 2]);
-    assert_eq!(scenario.start_fold(), (None, vec![get_ingest(1)], 3));
-    scenario.complete_fold("sum");
+    let fold = scenario.start_fold();
+    assert_eq!(fold.describe(), (0, 3, vec![1, 2]));
+    scenario.complete_fold(&fold, "sum");
     assert_eq!(scenario.get_counts(), (3, 3));
     assert_eq!(scenario.cluster.get_round().ledger.get_pending_count(), 0);
 }
@@ -453,7 +451,7 @@ fn fold_takes_one_submission_per_bank() {
 fn acceptance_is_ignored_unless_its_fold_extends_the_accepted_set() {
     let mut scenario = Scenario::start();
     let id = scenario.verify_body(2, [1, 2]);
-    let decisions = scenario.wait_for_plan().decisions;
+    let decisions = scenario.queue.create_decisions([id].into_iter());
     for (submissions, participant_count, expected) in [
         (vec![id], 2, (2, 0)),
         (vec![id], 4, (2, 0)),

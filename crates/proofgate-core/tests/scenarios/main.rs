@@ -11,6 +11,7 @@ mod congestion;
 mod evidence;
 mod excerpts;
 mod finalization;
+mod fold_checks;
 mod folding;
 mod forks;
 mod formats;

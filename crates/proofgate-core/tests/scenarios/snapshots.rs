@@ -120,6 +120,18 @@ fn coordinator_with_an_empty_disk_refuses_what_nobody_signed() {
         ("record of operations", &|state| {
             Arc::make_mut(&mut state.operations[0]).id = Digest([7; 32])
         }),
+        ("fold", &|state| {
+            let round = get_round(state);
+            let unsigned = Endorsed::new(CheckedFold {
+                announcement: round.announcement.statement.compute_digest(),
+                submissions: CheckedFold::hash_submissions(&[]),
+                fold: Fold {
+                    participant_count: 0,
+                    masked_sum: create_blob(&0),
+                },
+            });
+            round.checked_fold = Some(unsigned.into())
+        }),
         ("counts", &|state| {
             get_round(state).fold = Some(Fold {
                 participant_count: 3,

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, sync::Arc};
 
 use itertools::Itertools;
-use proofgate_core::{closing::FoldWeights, signer::*, state::*, *};
+use proofgate_core::{folding::FoldWeights, signer::*, state::*, *};
 use proofgate_model::{NormBin, Optimizer, RULES_VERSION, RoundReport, TrainingSettings};
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 

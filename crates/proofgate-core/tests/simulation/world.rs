@@ -42,6 +42,8 @@ impl Entry {
 pub enum Message {
     /// Enters the log under whichever leader there is on arrival, in whichever round.
     Propose(Command),
+    /// The same for the commands of one entry.
+    ProposeEntry(Vec<Command>),
     Verdict {
         round: u64,
         verdicts: std::sync::Arc<Signed<Verdicts>>,
@@ -80,6 +82,8 @@ pub struct World {
     pub oracle: Oracle,
     /// The latest round in which a leader has acted as release 0.3, and logged acceptances before their fold.
     pub unfolded_round: u64,
+    /// The blob of each fold, by the digests of its announcement and of its submissions.
+    pub fold_blobs: BTreeMap<(Digest, Digest), BlobRef>,
     events: BTreeMap<String, u32>,
 }
 
@@ -112,6 +116,7 @@ impl World {
             operation_count: 0,
             oracle: Oracle::new(&consortium),
             unfolded_round: 0,
+            fold_blobs: BTreeMap::new(),
             events: BTreeMap::new(),
         }
     }
@@ -180,6 +185,9 @@ impl World {
                 match message {
                     _ if self.leader.is_none() => {}
                     Message::Propose(command) => self.commit_proposal(command),
+                    Message::ProposeEntry(commands) => {
+                        commands.into_iter().for_each(|it| self.commit_proposal(it))
+                    }
                     Message::Verdict {
                         round,
                         verdicts,

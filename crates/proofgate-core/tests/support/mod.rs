@@ -4,6 +4,7 @@
 
 pub mod cluster;
 pub mod driver;
+pub mod folds;
 pub mod proofs;
 
 use std::{collections::BTreeMap, sync::RwLock, time::Duration};

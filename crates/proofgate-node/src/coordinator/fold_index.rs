@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use proofgate_core::{BlobRef, recovery::StoredFold, state::Fold};
+use proofgate_core::{BlobRef, folding::StoredFold, state::Fold};
 
 use crate::files::{list_file_names, sync_parent};
 

@@ -1,233 +1,249 @@
-//! Makes the folds of the current round durable on this coordinator, and deletes superseded ones.
+//! Runs the folds that the leader requests. The work outlives the request, and the leader.
 
-use std::{convert::Infallible, io, sync::Arc};
+use std::{convert::Infallible, sync::Arc};
 
-use futures::future::OptionFuture;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture, Shared, join_all},
+};
 use parking_lot::Mutex;
 use proofgate_core::{
-    BlobRef, CLASS_COUNT, Participants,
-    closing::FoldError,
-    recovery::{FoldRetention, StoredFold},
-    state::{ClusterState, Fold, Round},
-    timeouts::NODE_LOST_TIMEOUT,
+    Participants, Signed,
+    folding::{FoldError, FoldReply, select_late_nodes},
+    state::{CheckedFold, ClusterState, Fold, Round},
+    timeouts::{NODE_LOST_TIMEOUT, QUIET_POLL_INTERVAL, RETRY_DELAY},
 };
-use proofgate_proof::{Aggregate, Parameters};
-use proofgate_transport::{Client, Peer, Status};
-use tokio::sync::{Notify, watch};
+use proofgate_proof::Aggregate;
+use proofgate_transport::{Peer, Status};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
-use super::{blobs::BlobStore, fold_index};
+use super::fold_files::FoldFiles;
 use crate::{
-    failpoint,
     leader_connection::LeaderConnection,
-    node::{run_blocking, to_retry},
+    node::{Node, to_retry},
     raft::Replica,
-    sums::{StoreFold, compute_fold},
+    sums::{ComputeFold, FoldComputation, OpenCalls},
     view::is_up,
 };
 
-pub(super) struct FoldStore {
-    client: Client,
+/// Above the leader's pipeline and its stragglers. Beyond it, the job that was requested longest ago is cancelled.
+const MAX_JOB_COUNT: usize = 12;
+
+pub(super) struct FoldRunner {
+    node: Arc<Node>,
     replica: Arc<Replica>,
     leader_connection: Arc<LeaderConnection>,
-    blobs: Arc<BlobStore>,
-    /// The folds in the index on the disk.
-    retention: Mutex<FoldRetention>,
-    /// Keeps a sum from being written again while it is deleted as abandoned.
-    deletion_lock: tokio::sync::Mutex<()>,
-    /// Signals the end of a write, which can follow the end of its round.
-    write_ended: Notify,
-    /// The nonce of the latest request.
-    requested: watch::Sender<u64>,
+    pub files: Arc<FoldFiles>,
+    /// The latest request is last.
+    jobs: Mutex<Vec<Job>>,
 }
 
-impl FoldStore {
-    pub fn open(
-        client: Client,
+struct Job {
+    request: Arc<ComputeFold>,
+    calls: Arc<OpenCalls>,
+    reply: Shared<BoxFuture<'static, FoldReply>>,
+    /// Dropping it cancels the job, unless that is writing its sum.
+    _cancellation: oneshot::Sender<Infallible>,
+}
+
+impl Job {
+    fn get_position(&self) -> (u64, u32) {
+        let request = &self.request;
+        (request.round.number, request.plan.count_participants())
+    }
+}
+
+impl FoldRunner {
+    pub fn new(
+        node: Arc<Node>,
         replica: Arc<Replica>,
         leader_connection: Arc<LeaderConnection>,
-        blobs: Arc<BlobStore>,
-    ) -> io::Result<Arc<Self>> {
-        let stored = fold_index::list_folds(blobs.get_directory())?;
-        Ok(Arc::new(Self {
-            client,
+        files: Arc<FoldFiles>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node,
             replica,
             leader_connection,
-            blobs,
-            retention: Mutex::new(FoldRetention::new(stored)),
-            deletion_lock: tokio::sync::Mutex::default(),
-            write_ended: Notify::new(),
-            requested: watch::Sender::default(),
-        }))
+            files,
+            jobs: Mutex::default(),
+        })
     }
 
-    /// Connects to every holder that is up, so that no handshake delays the last fold.
-    pub fn connect_to_holders(&self) {
-        let view = &self.leader_connection.get_state().view;
-        for holder in view.ingest.iter().filter(|holder| is_up(holder.silent_ms)) {
-            let (client, endpoint) = (self.client.clone(), holder.endpoint.clone());
-            tokio::spawn(async move { client.connect(&endpoint, NODE_LOST_TIMEOUT).await });
+    /// Keeps a connection to every ingest role that is up, so that no handshake delays a fold.
+    pub async fn connect_to_adders(self: Arc<Self>) -> Infallible {
+        loop {
+            (self
+                .replica
+                .applied
+                .wait_for(|it| it.round.as_ref().map(drop)))
+            .await;
+            let state = self.leader_connection.get_state();
+            let nodes = state.view.ingest.iter().filter(|it| is_up(it.silent_ms));
+            let client = &self.node.sum_client;
+            join_all(nodes.map(|it| client.connect(&it.endpoint, NODE_LOST_TIMEOUT))).await;
+            sleep(QUIET_POLL_INTERVAL).await;
         }
     }
 
-    pub async fn handle_store(
+    pub async fn handle_compute(
         self: Arc<Self>,
         peer: Peer,
-        request: StoreFold,
-    ) -> Result<Result<BlobRef, FoldError>, Status> {
-        if request.job.shares.is_empty() {
-            return Err(Status::invalid_argument("a fold needs a share"));
-        }
-        if request.class_sums.len().max(request.corrections.len()) > CLASS_COUNT {
-            let message = format!("a fold has at most {CLASS_COUNT} class sums and corrections");
-            return Err(Status::invalid_argument(message));
-        }
-        self.replica.applied.check_task(request.job.round.task)?;
-        let round = self.leader_connection.get_round(request.job.round).await?;
-        // A request cancels every earlier fold.
+        request: ComputeFold,
+    ) -> Result<FoldReply, Status> {
+        self.replica.applied.check_task(request.round.task)?;
         let (_, leader) = self.replica.get_leadership();
         if leader.map(Into::into) != Some(peer.principal) {
             return Err(to_retry(format!("{} is not the leader", peer.principal)));
         }
-        let bank_count = (self.replica.applied)
-            .inspect_round(request.job.round.number, Round::get_bank_count)
-            .unwrap_or(round.announcement.statement.bank_count);
-        if request.participant_count > bank_count {
-            return Err(Status::invalid_argument(format!(
-                "participant_count = {} exceeds the {bank_count} banks of the round",
-                request.participant_count
-            )));
-        }
-        // It completes even after the leader has its majority, since this coordinator needs the sum too.
-        let store =
-            tokio::spawn(async move { self.store_fold(round.context.parameters, request).await });
-        store.await.map_err(to_retry)
+        let (hedge_delay, client) = (request.plan.hedge_delay, &self.node.sum_client);
+        let (calls, reply) = self.join_job(request);
+        let (_, initial_bytes) = client.get_byte_counts();
+        Ok(timeout(hedge_delay, reply).await.unwrap_or_else(|_| {
+            let unanswered = calls.list_nodes(hedge_delay / 2).into_iter();
+            let received = (client.get_byte_counts().1 - initial_bytes, hedge_delay);
+            let registry = &self.replica.applied.read().registry;
+            FoldReply::Running {
+                late_nodes: select_late_nodes(unanswered, received, registry),
+            }
+        }))
     }
 
-    async fn store_fold(
-        &self,
-        parameters: Parameters,
-        request: StoreFold,
-    ) -> Result<BlobRef, FoldError> {
-        let load_base = async {
-            let bytes =
-                OptionFuture::from(request.base.map(|base| self.blobs.get_blob(base))).await;
-            (bytes.transpose().map(Option::unwrap_or_default)).map_err(|_| FoldError::BaseMissing)
-        };
-        let fold = async {
-            let encoded = compute_fold(&self.client, parameters, &request, load_base).await?;
-            let permit = self.blobs.reserve_write(encoded.len() as u64).await;
-            Ok((encoded, permit.map_err(|_| FoldError::NoMajority)?))
-        };
-        self.requested.send_replace(request.job.nonce);
-        let mut requests = self.requested.subscribe();
-        // Otherwise the folds that a slow coordinator has not finished would pile up on its link or its disk.
-        let (encoded, permit) = tokio::select! {
-            computed = fold => computed?,
-            _ = requests.wait_for(|&latest| latest != request.job.nonce) => return Err(FoldError::NoMajority),
-        };
-        // A lying leader chooses these bytes. Deleting them must not delete a result of this round.
-        if Participants::decode(&encoded).is_ok()
-            || Aggregate::decode(&parameters, &encoded).is_ok()
-        {
-            return Err(FoldError::NoMajority);
+    /// Returns the open calls and the reply of the job of `request`, which it starts unless it exists.
+    fn join_job(
+        self: &Arc<Self>,
+        request: ComputeFold,
+    ) -> (Arc<OpenCalls>, Shared<BoxFuture<'static, FoldReply>>) {
+        let mut jobs = self.jobs.lock();
+        let index = jobs.iter().position(|it| it.request.nonce == request.nonce);
+        let job = index.map(|index| jobs.remove(index)).unwrap_or_else(|| {
+            let (request, calls) = (Arc::new(request), Arc::<OpenCalls>::default());
+            let (cancellation, cancelled) = oneshot::channel();
+            let task =
+                tokio::spawn((self.clone()).run_job(request.clone(), calls.clone(), cancelled));
+            let reply = task.map(
+                |result| match result.unwrap_or(Err(FoldError::NoMajority)) {
+                    Ok(signed) => FoldReply::Stored(signed.into()),
+                    Err(error) => FoldReply::Failed(error),
+                },
+            );
+            Job {
+                request,
+                calls,
+                reply: reply.boxed().shared(),
+                _cancellation: cancellation,
+            }
+        });
+        let handles = (job.calls.clone(), job.reply.clone());
+        if jobs.len() == MAX_JOB_COUNT {
+            jobs.remove(0);
         }
-        let encoded = bytes::Bytes::from(encoded);
-        let blob = self.blobs.cache_blob(encoded.clone()).await;
-        let fold = Fold {
-            participant_count: request.participant_count,
-            masked_sum: blob,
-        };
-        let indexed = StoredFold {
-            round: request.job.round.number,
-            fold,
-        };
-        self.delete_abandoned(indexed, request.base).await?;
-        failpoint::wait_while_armed("fold_write").await;
-        let (written, listed) = tokio::join!(
-            self.blobs.write_reserved(blob, encoded, permit),
-            self.write_index(indexed)
-        );
-        // It is listed only now, so that no deletion precedes the write.
-        self.retention.lock().record_write(indexed);
-        self.write_ended.notify_one();
-        if written.is_err() || listed.is_err() {
-            return Err(FoldError::NoMajority);
-        }
-        failpoint::trigger("fold_stored");
-        Ok(blob)
+        jobs.push(job);
+        handles
     }
 
-    async fn write_index(&self, indexed: StoredFold) -> io::Result<()> {
-        let blobs = self.blobs.clone();
-        run_blocking(move || fold_index::write_entry(blobs.get_directory(), indexed)).await
+    async fn run_job(
+        self: Arc<Self>,
+        request: Arc<ComputeFold>,
+        calls: Arc<OpenCalls>,
+        cancelled: oneshot::Receiver<Infallible>,
+    ) -> Result<Signed<CheckedFold>, FoldError> {
+        let compute = async {
+            let applied = &self.replica.applied;
+            let is_applied = |_: &_| (applied.get_index() >= request.min_log_index).then_some(());
+            applied.wait_for_ledger(is_applied).await;
+            let (registry, classes) = {
+                let state = applied.read();
+                (state.registry.clone(), state.derive_current_classes())
+            };
+            let derive_work = |round: &Round| {
+                let work = request.plan.derive_work(round, &registry, &classes);
+                (round.to_context().parameters, work)
+            };
+            let derived = applied.inspect_round(request.round.number, derive_work);
+            let (parameters, work) = derived.ok_or(FoldError::NoMajority)?;
+            let work = work.map_err(|error| {
+                tracing::warn!(round = request.round.number, %error, "refused a fold");
+                FoldError::NoMajority
+            })?;
+            let computation = FoldComputation {
+                node: &self.node,
+                registry: &registry,
+                parameters,
+                request: &request,
+                work: &work,
+                calls: &calls,
+            };
+            let base = OptionFuture::from(
+                work.base
+                    .map(|it| self.files.load_base(work.announcement, it)),
+            );
+            let base = base.map(|base| base.transpose().map(Option::unwrap_or_default));
+            let encoded = computation.compute_blob(base).await?;
+            // A bank that colludes with the leader chooses these bytes. Deleting them must not delete a result.
+            if Participants::decode(&encoded).is_ok()
+                || Aggregate::decode(&parameters, &encoded).is_ok()
+            {
+                return Err(FoldError::NoMajority);
+            }
+            Ok((work, self.files.reserve_write(encoded.into()).await?))
+        };
+        let (work, write) = tokio::select! {
+            computed = compute => computed?,
+            _ = cancelled => return Err(FoldError::NoMajority),
+        };
+        let checked = CheckedFold {
+            announcement: work.announcement,
+            submissions: work.submissions,
+            fold: Fold {
+                participant_count: request.plan.count_participants(),
+                masked_sum: self.files.cache_sum(&write).await,
+            },
+        };
+        (self
+            .files
+            .write_fold((request.round.number, checked), work.base, write))
+        .await?;
+        let key = self.node.identity.get_signing_key();
+        Ok(Signed::sign(checked, self.node.principal, key))
     }
 
-    /// Deletes the sums with fewer participants than the one in the log, and those of ended rounds.
-    /// Two of them differ by few masked updates, and masked updates are never kept.
-    pub async fn delete_superseded(self: Arc<Self>) -> Infallible {
-        let mut known = None;
+    /// Syncs the latest checked fold of the log, which lets the signer sign its receipts, and cancels the jobs that
+    /// it makes useless. The fold comes from this coordinator's own job, or else from another coordinator.
+    pub async fn follow_log(self: Arc<Self>) -> Infallible {
+        let get_latest = |state: &ClusterState| {
+            let checked = state.round.as_ref().and_then(Round::get_checked_fold);
+            (state.certificates.len() as u64 + 1, checked)
+        };
+        let (applied, mut followed) = (&self.replica.applied, None);
         loop {
-            let get_logged = |state: &ClusterState| {
-                let round = state.certificates.len() as u64 + 1;
-                (round, state.round.as_ref().and_then(find_logged_fold))
-            };
-            let find_change = |state: &ClusterState| {
-                Some(get_logged(state)).filter(|&logged| Some(logged) != known)
-            };
-            let (round, fold) = tokio::select! {
-                logged = self.replica.applied.wait_for_ledger(find_change) => logged,
-                () = self.write_ended.notified() => get_logged(&self.replica.applied.read()),
-            };
-            known = Some((round, fold));
-            // This coordinator may copy a logged sum that it has not computed.
-            let logged = fold.map(|fold| StoredFold { round, fold });
-            if let Some(logged) = logged.filter(|&it| !self.retention.lock().has_fold(it)) {
-                _ = self.write_index(logged).await;
-                self.retention.lock().record_write(logged);
+            let find_change =
+                |state: &_| Some(get_latest(state)).filter(|&it| Some(it) != followed);
+            let (round, checked) = applied.wait_for_ledger(find_change).await;
+            let position = (round, checked.map_or(0, |it| it.fold.participant_count));
+            let is_same = |job: &&Job| job.get_position() == position && job.reply.peek().is_none();
+            let own_delay =
+                (self.jobs.lock().iter().find(is_same)).map(|it| it.request.plan.hedge_delay);
+            if let Some(checked) = checked {
+                let own = timeout(
+                    own_delay.unwrap_or_default(),
+                    self.files.wait_until_synced(checked),
+                );
+                if own.await.is_err() {
+                    self.jobs
+                        .lock()
+                        .retain(|job| job.get_position() >= position);
+                    if self.files.copy_fold((round, checked)).await.is_err() {
+                        sleep(RETRY_DELAY).await;
+                        continue;
+                    }
+                }
             }
-            let superseded = self.retention.lock().take_superseded(round, fold);
-            self.delete_folds(superseded).await;
+            self.jobs.lock().retain(|job| job.get_position() > position);
+            self.files.synced.send_replace(checked);
+            followed = Some((round, checked));
         }
     }
-
-    /// Deletes the sums that have not reached the log, before `next` is written on top of `base`. It fails if there
-    /// may be any, and no majority confirms what the log holds.
-    async fn delete_abandoned(
-        &self,
-        next: StoredFold,
-        base: Option<BlobRef>,
-    ) -> Result<(), FoldError> {
-        let _guard = self.deletion_lock.lock().await;
-        let find_logged = || (self.replica.applied).inspect_round(next.round, find_logged_fold);
-        let logged = find_logged().flatten();
-        let candidates = self.retention.lock().list_candidates(next, base, logged);
-        if !candidates.is_empty() {
-            (self.replica.catch_up().await).map_err(|_| FoldError::NoMajority)?;
-        }
-        let logged = find_logged().flatten();
-        let abandoned = (self.retention.lock()).take_abandoned(next, &candidates, logged);
-        self.delete_folds(abandoned).await;
-        Ok(())
-    }
-
-    async fn delete_folds(&self, folds: Vec<StoredFold>) {
-        for indexed in folds {
-            // A forged fold can also equal a result of an earlier round.
-            if !self.blobs.is_public(indexed.fold.masked_sum) {
-                self.blobs.remove_blob(indexed.fold.masked_sum).await;
-            }
-            let blobs = self.blobs.clone();
-            _ = run_blocking(move || fold_index::remove_entry(blobs.get_directory(), indexed))
-                .await;
-        }
-    }
-}
-
-/// Returns the sealed sum of `round`, or else its latest fold in the log.
-fn find_logged_fold(round: &Round) -> Option<Fold> {
-    let sealed = round.masked_sum.map(|masked_sum| Fold {
-        participant_count: round.ledger.get_accepted_count(),
-        masked_sum,
-    });
-    sealed.or(round.fold)
 }

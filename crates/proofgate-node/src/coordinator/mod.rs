@@ -17,6 +17,7 @@ mod eviction;
 mod exchange;
 mod fallback_verifier;
 mod finalizer;
+mod fold_files;
 mod fold_index;
 mod folds;
 mod header_queue;

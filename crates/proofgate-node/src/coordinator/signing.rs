@@ -21,13 +21,13 @@ use proofgate_core::{
     closing::RoundPacer,
     recovery::SealHistory,
     signer::{Denial, OrderRecord, Record, RecordSummary, Signer, SignerKeys, SubsetKey, Unsynced},
-    state::{ClusterState, Subject},
+    state::{CheckedFold, ClusterState, Subject},
     timeouts::RETRY_DELAY,
 };
 use proofgate_proof::{KeyError, SecretKey};
 use proofgate_proto::bank::HasLeftUnsealed;
 use proofgate_transport::{Peer, Router, Status};
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 use zeroize::Zeroizing;
 
 use super::order_file::{ORDER_FILE_NAME, OrderFile, get_record_path, write_record};
@@ -219,6 +219,8 @@ pub(super) struct LocalSigner {
     replica: Option<Arc<Replica>>,
     /// The coordinator whose request is being served.
     requester: Principal,
+    /// The latest checked fold on this coordinator's disk.
+    pub synced_fold: watch::Sender<Option<CheckedFold>>,
 }
 
 impl LocalSigner {
@@ -229,6 +231,7 @@ impl LocalSigner {
             node,
             applied,
             replica: None,
+            synced_fold: watch::Sender::default(),
         }
     }
 
@@ -431,11 +434,12 @@ impl LocalSigner {
         }: SignLogged,
     ) -> Result<Vec<(Subject, Signature)>, Status> {
         self.applied.wait_for_index(min_log_index).await?;
+        self.wait_for_sum(&subjects).await;
         let output = self
             .commit_step(|signer, state| {
                 self.check_pace(state)?;
                 let mut unsigned = state.list_unsigned(CoordinatorId(self.node.principal.id));
-                unsigned.retain(|subject| subjects.contains(subject));
+                unsigned.retain(|it| subjects.contains(it) && self.has_sum(state, it));
                 signer.set_attestations(attestations);
                 Ok(signer.sign_subjects(state, unsigned))
             })
@@ -447,6 +451,28 @@ impl LocalSigner {
             failpoint::wait_while_armed(get_failpoint_name(*subject)).await;
         }
         Ok(output.signatures)
+    }
+
+    /// Returns whether `subject` needs no sum, or this coordinator has synced one with its acceptances.
+    fn has_sum(&self, state: &ClusterState, subject: &Subject) -> bool {
+        let (&Subject::Batch(number, index), Some(round)) = (subject, &state.round) else {
+            return true;
+        };
+        round.get_number() != number || round.may_sign_batch(index, *self.synced_fold.borrow())
+    }
+
+    /// Waits until one of `subjects` has its sum.
+    async fn wait_for_sum(&self, subjects: &[Subject]) {
+        let mut synced = self.synced_fold.subscribe();
+        let is_ready = |state: &_| {
+            (subjects.is_empty() || subjects.iter().any(|it| self.has_sum(state, it))).then_some(())
+        };
+        loop {
+            tokio::select! {
+                () = self.applied.wait_for_ledger(is_ready) => return,
+                _ = synced.changed() => {}
+            }
+        }
     }
 
     /// No round ends without a signature on its announcement or on its abort, and each passes this check.

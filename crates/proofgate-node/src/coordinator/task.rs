@@ -23,7 +23,8 @@ use super::{
     distributor::ResultDistributor,
     exchange::OwnSignatures,
     finalizer::{Components, FinalizerDriver},
-    folds::FoldStore,
+    fold_files::FoldFiles,
+    folds::FoldRunner,
     header_queue::HeaderQueue,
     intake::Intake,
     keys::SubsetKeyGenerator,
@@ -338,12 +339,12 @@ fn create_finalizer(
         signatures: OwnSignatures::new(
             signer.run_step(|signer, _| Ok(signer.get_first_unsigned_round()))?,
         ),
-        folds: FoldStore::open(
-            node.sum_client.clone(),
+        folds: FoldRunner::new(
+            node.clone(),
             replica.clone(),
             leader_connection.clone(),
-            blobs.clone(),
-        )?,
+            FoldFiles::open(replica.clone(), blobs.clone(), signer.synced_fold.clone())?,
+        ),
         mask_sums: MaskSums::new(node.clone(), applied.clone(), signer.clone()),
         distributor: ResultDistributor::new(
             node.clone(),
@@ -370,12 +371,14 @@ fn start_finalizer(router: Router, finalizer: FinalizerDriver, tasks: &mut Tasks
         ..
     } = &finalizer.components;
     tasks.spawn(blobs.clone().maintain_blobs());
-    tasks.spawn(folds.clone().delete_superseded());
+    tasks.spawn(folds.files.clone().delete_superseded());
+    tasks.spawn(folds.clone().follow_log());
+    tasks.spawn(folds.clone().connect_to_adders());
     tasks.spawn(mask_sums.clone().sum_rounds());
     tasks.spawn(distributor.clone().push_certificates());
     let router = (signatures.add_routes(router))
         .route(blobs, BlobStore::handle_store)
-        .route(folds, FoldStore::handle_store)
+        .route(folds, FoldRunner::handle_compute)
         .route(mask_sums, MaskSums::encrypt_sum)
         .route(mask_sums, MaskSums::release_sum)
         .route(distributor, ResultDistributor::handle_push);

@@ -11,7 +11,6 @@ mod last_bytes;
 mod link_test;
 mod partial_sum;
 mod proof_queue;
-mod read_monitor;
 mod reads;
 mod replication;
 mod reports;
@@ -58,7 +57,6 @@ use crate::{
     claim_client::ClaimClient,
     files::{prepare_directory, retry_while_full},
     leader_connection::LeaderConnection,
-    longest_duration::LongestDuration,
     node::{Node, Tasks},
     raft::Replica,
     recent_event::RecentEvent,
@@ -137,7 +135,6 @@ pub(crate) struct Ingest {
     disk_stall: RecentEvent,
     disk_space: Arc<DiskSpace>,
     readers: Arc<Semaphore>,
-    longest_read: Arc<LongestDuration>,
 }
 
 impl Ingest {
@@ -171,7 +168,6 @@ impl Ingest {
             disk_stall: RecentEvent::default(),
             disk_space,
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
-            longest_read: Arc::default(),
         });
         tasks.spawn(ingest.clone().delete_ended_rounds());
         tasks.spawn(ingest.clone().control_admission());

@@ -1,68 +1,90 @@
-//! Adds a range of the masked updates that this node holds, for a fold.
+//! Adds a range of this node's share of a fold.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::FutureExt;
+use proofgate_core::Principal;
 use proofgate_proof::{MaskedSum, Multiplier};
 use proofgate_transport::{Router, Status};
+use tokio::sync::Semaphore;
 
-use super::{Ingest, read_monitor::ReadMonitor};
+use super::Ingest;
 use crate::{
     failpoint,
     node::{run_blocking, to_retry},
-    sums::{LocalHolder, Reducer, SumRange, check_blocks},
+    sums::{LocalHolder, Reducer, SourcedSums, SumRange, check_blocks},
 };
 
-/// Adds the routes of a fold's holder, which is also a reducer.
+struct ShareAdder {
+    ingest: Arc<Ingest>,
+    sourced_sums: SourcedSums,
+    /// One for each core, and at least two. A hung read keeps its permit.
+    threads: Arc<Semaphore>,
+}
+
+/// Adds the routes of a fold's adder, which is also a reducer.
 pub(super) fn add_routes(router: Router, ingest: &Arc<Ingest>) -> Router {
-    let holder = ingest.clone();
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let adder = Arc::new(ShareAdder {
+        ingest: ingest.clone(),
+        sourced_sums: SourcedSums::new(ingest.node.sum_client.clone()),
+        threads: Semaphore::new(core_count.max(2)).into(),
+    });
+    let local_adder = adder.clone();
     let local_holder: LocalHolder =
-        Box::new(move |request| sum_range(holder.clone(), request).boxed());
+        Box::new(move |request| local_adder.clone().sum_range(request).boxed());
     let reducer = Reducer::new(
         ingest.node.clone(),
         ingest.leader_connection.clone(),
         local_holder,
     );
     router
-        .route(ingest, |ingest, _, request| sum_range(ingest, request))
+        .route(&adder, |adder: Arc<ShareAdder>, _, request| {
+            adder.sum_range(request)
+        })
         .route(&reducer, Reducer::handle_reduce)
 }
 
-async fn sum_range(
-    ingest: Arc<Ingest>,
-    SumRange {
-        round,
-        submissions,
-        weights,
-        blocks,
-    }: SumRange,
-) -> Result<Bytes, Status> {
-    failpoint::wait_while_armed("sum_requested").await;
-    let bodies = ingest.open_round(round).await?;
-    let parameters = bodies.context.parameters;
-    check_blocks(&parameters, &blocks)?;
-    let monitor = ReadMonitor::new(round, ingest.longest_read.clone());
-    let recorder = monitor.clone();
-    let reads = run_blocking(move || {
-        let byte_range = parameters.get_packed_range(blocks.clone());
-        let (mut sum, mut missing) = (MaskedSum::new_range(&parameters, blocks), submissions);
-        missing.retain(|&id| {
-            failpoint::trigger("sum_read");
-            let update = bodies.read_masked_update(id, byte_range.clone());
-            recorder.record_read();
-            let multiplier = Multiplier::from_weight(weights.get(&id.bank).copied().unwrap_or(1));
-            update.is_none_or(|update| sum.add_multiple(&update, multiplier).is_err())
-        });
-        (sum.encode(), missing)
-    });
-    let (sum, missing) = monitor.wait_for_reads(reads).await?;
-    if missing.is_empty() {
-        return Ok(failpoint::flip_bit("wrong_sum", sum).into());
+impl ShareAdder {
+    /// Returns the encoded range, or the source that has failed.
+    async fn sum_range(
+        self: Arc<Self>,
+        SumRange { job, blocks }: SumRange,
+    ) -> Result<Result<Bytes, Principal>, Status> {
+        failpoint::wait_while_armed("sum_requested").await;
+        let (round, bodies) = (job.round, self.ingest.open_round(job.round).await?);
+        let parameters = bodies.context.parameters;
+        check_blocks(&parameters, &blocks)?;
+        let sourced_sum = match job.sources.is_empty() {
+            true => None,
+            false => match self.sourced_sums.compute_sum(parameters, &job).await {
+                Ok(sum) => Some(sum),
+                failure => return Ok(failure),
+            },
+        };
+        let permit = self.threads.clone().acquire_owned().await;
+        let (sum, missing) = run_blocking(move || {
+            let (_permit, byte_range) = (permit, parameters.get_packed_range(blocks.clone()));
+            let mut sum = MaskedSum::new_range(&parameters, blocks);
+            if let Some(encoded) = sourced_sum {
+                (sum.merge_encoded(&encoded, Multiplier::ONE)).expect("this node has encoded it");
+            }
+            let ids = job.shares.iter().flat_map(|(_, ids)| ids.iter().copied());
+            let held = ids.filter(|id| !job.sources.contains_key(&id.bank));
+            let missing = Vec::from_iter(held.filter(|&id| {
+                failpoint::trigger("sum_read");
+                let update = bodies.read_masked_update(id, byte_range.clone());
+                update.is_none_or(|it| sum.add_multiple(&it, job.get_multiplier(id.bank)).is_err())
+            }));
+            (sum.encode(), missing)
+        })
+        .await;
+        if missing.is_empty() {
+            return Ok(Ok(failpoint::flip_bit("wrong_sum", sum).into()));
+        }
+        self.ingest.report_lost(round, &missing).await;
+        let message = format!("this node lacks {} bodies", missing.len());
+        Err(to_retry(message))
     }
-    ingest.report_lost(round, &missing).await;
-    Err(to_retry(format!(
-        "this node lacks {} bodies",
-        missing.len()
-    )))
 }

@@ -410,6 +410,7 @@ fn is_ledger_only(command: &Command) -> bool {
             RoundCommand::Tick(_)
                 | RoundCommand::Decide(_)
                 | RoundCommand::Fold(_)
+                | RoundCommand::CheckFold(_)
                 | RoundCommand::Accept { .. }
         ),
         Command::Endorse { signatures, .. } => signatures

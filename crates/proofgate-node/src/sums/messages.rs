@@ -1,55 +1,77 @@
 //! The RPCs of a fold.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
-use proofgate_core::{
-    BankId, BlobRef, RoundId, SubmissionId,
-    closing::{ClassSum, WeightCorrection},
-};
+use proofgate_core::{BankId, Digest, Principal, RoundId, SubmissionId, folding::FoldPlan};
+use proofgate_proof::Multiplier;
 use proofgate_transport::Endpoint;
 
-/// The bodies that one fold adds.
+/// Asks a coordinator to make the fold of `plan` durable. A repeated request waits for the same work.
+#[derive(Clone, Debug)]
+pub struct ComputeFold {
+    /// The round.
+    pub round: RoundId,
+    /// Differs between plans, so that none gets the cached ranges of another.
+    pub nonce: u64,
+    /// The index up to which the plan depends on the log.
+    pub min_log_index: u64,
+    /// The plan.
+    pub plan: Arc<FoldPlan>,
+    /// Its adders and sources.
+    pub nodes: Vec<Endpoint>,
+}
+
+/// The bodies that some nodes of one site add.
 #[derive(Debug)]
 pub struct FoldJob {
     /// The round.
     pub round: RoundId,
-    /// Differs between attempts, so that none gets the cached ranges of another.
+    /// The nonce of the plan.
     pub nonce: u64,
-    /// The holders, each with the bodies that it adds.
+    /// The nodes, each with the bodies that it adds.
     pub shares: Vec<(Endpoint, Vec<SubmissionId>)>,
     /// The weights of those bodies, except for those of 1.
     pub weights: BTreeMap<BankId, u32>,
-    /// The time that a holder gets for one range of its share.
-    pub timeout: Duration,
+    /// The bodies that their node reads from another.
+    pub sources: BTreeMap<BankId, BodySource>,
+}
+
+/// Where a node that does not hold a body reads it.
+#[derive(Clone, Debug)]
+pub struct BodySource {
+    /// The holder.
+    pub holder: Endpoint,
+    /// The digest of the masked update, from the commitment in the coordinator's log.
+    pub digest: Digest,
 }
 
 impl FoldJob {
-    /// Returns the job that adds only the bodies of `share`.
-    pub(super) fn select_share(&self, share: &(Endpoint, Vec<SubmissionId>)) -> Self {
-        let find_weight = |id: &SubmissionId| Some((id.bank, *self.weights.get(&id.bank)?));
+    /// Returns the job that adds only `shares`, which are parts of this job's.
+    pub(super) fn select_shares(&self, shares: Vec<(Endpoint, Vec<SubmissionId>)>) -> Self {
+        let banks = || shares.iter().flat_map(|(_, ids)| ids).map(|id| id.bank);
         Self {
-            weights: share.1.iter().filter_map(find_weight).collect(),
-            shares: vec![share.clone()],
+            weights: (banks().filter_map(|bank| Some((bank, *self.weights.get(&bank)?)))).collect(),
+            sources: banks()
+                .filter_map(|bank| Some((bank, self.sources.get(&bank)?.clone())))
+                .collect(),
+            shares,
             ..*self
         }
     }
-}
 
-/// Asks a coordinator to make `base` plus the bodies of `job` durable. The response names the sum.
-#[derive(Clone, Debug)]
-pub struct StoreFold {
-    /// The bodies.
-    pub job: Arc<FoldJob>,
-    /// The previous fold's sum.
-    pub base: Option<BlobRef>,
-    /// The number of acceptances in the result.
-    pub participant_count: u32,
-    /// The class sums of `base` whose weight changes.
-    pub corrections: Vec<WeightCorrection>,
-    /// The class sums that follow the weighted sum in the result.
-    pub class_sums: Vec<ClassSum>,
-    /// Whether each holder is the reducer of its own share, in every range.
-    pub is_direct: bool,
+    pub(crate) fn get_multiplier(&self, bank: BankId) -> Multiplier {
+        Multiplier::from_weight(self.weights.get(&bank).copied().unwrap_or(1))
+    }
+
+    /// Returns the node to blame if `reporter` says that `accused` has failed. It can accuse only those that it calls.
+    pub(super) fn assign_blame(&self, reporter: Principal, accused: Principal) -> Principal {
+        let sources = self.sources.values().map(|source| &source.holder);
+        let mut nodes = self.shares.iter().map(|(node, _)| node).chain(sources);
+        match nodes.any(|node| node.principal == accused) {
+            true => accused,
+            false => reporter,
+        }
+    }
 }
 
 /// Asks a reducer for some blocks of the sum of all bodies of `job`.
@@ -59,17 +81,15 @@ pub struct ReduceRange {
     pub job: Arc<FoldJob>,
     /// The blocks.
     pub blocks: Range<usize>,
+    /// Whether the response is only the BLAKE3 hash of their encoding.
+    pub is_hashed: bool,
 }
 
-/// Asks a holder for some blocks of the sum of these masked updates.
+/// Asks a node for some blocks of the sum of its share.
 #[derive(Clone, Debug)]
 pub struct SumRange {
-    /// The round.
-    pub round: RoundId,
-    /// The submissions.
-    pub submissions: Vec<SubmissionId>,
-    /// Their weights, except for those of 1.
-    pub weights: BTreeMap<BankId, u32>,
+    /// That share.
+    pub job: Arc<FoldJob>,
     /// The blocks.
     pub blocks: Range<usize>,
 }

@@ -1,9 +1,9 @@
-//! The ranges into which a sum is split, and the addition of the parts that holders return for one.
+//! The ranges into which a sum is split, and the addition of the parts that nodes return for one.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::ops::Range;
 
 use bytes::Bytes;
-use proofgate_core::{Principal, closing::FoldError};
+use proofgate_core::Principal;
 use proofgate_proof::{MaskedSum, Parameters};
 use proofgate_transport::Status;
 
@@ -12,13 +12,13 @@ pub(super) const RANGE_BYTES: Range<usize> = 256 << 10..1 << 20;
 /// Ranges have equal numbers of blocks, and the widths of segments differ by up to a factor of two.
 pub(crate) const MAX_RANGE_BYTES: usize = 4 * RANGE_BYTES.end;
 
-/// Splits the blocks of a sum into one range per holder, within the limits of [`RANGE_BYTES`].
-pub(super) fn split_blocks(parameters: &Parameters, holder_count: usize) -> Vec<Range<usize>> {
+/// Splits the blocks of a sum into one range per reducer, within the limits of [`RANGE_BYTES`].
+pub(super) fn split_blocks(parameters: &Parameters, reducer_count: usize) -> Vec<Range<usize>> {
     let (byte_count, block_count) = (
         parameters.get_masked_update_len(),
         parameters.get_block_count(),
     );
-    let range_count = holder_count
+    let range_count = reducer_count
         .min(byte_count / RANGE_BYTES.start)
         .max(byte_count.div_ceil(RANGE_BYTES.end));
     (0..range_count)
@@ -39,27 +39,15 @@ pub(crate) fn check_blocks(parameters: &Parameters, blocks: &Range<usize>) -> Re
     })
 }
 
-/// Returns the most frequent of `errors`. A slow reducer blames other holders, but all others blame it.
-pub(crate) fn select_error(errors: impl IntoIterator<Item = FoldError>) -> Option<FoldError> {
-    let mut counts = BTreeMap::new();
-    for error in errors {
-        *counts.entry(error).or_insert(0) += 1;
-    }
-    let ranked = counts.into_iter().rev();
-    ranked
-        .max_by_key(|&(_, count)| count)
-        .map(|(error, _)| error)
-}
-
 /// Returns the sum of `parts`, of which there is at least one. Each is the encoding of `blocks`, with its sender.
+/// The error is the sender of a malformed one.
 pub(super) fn add_parts(
     parameters: &Parameters,
     blocks: Range<usize>,
     parts: &[(Principal, Bytes)],
-) -> Result<MaskedSum, FoldError> {
+) -> Result<MaskedSum, Principal> {
     let mut decoded = parts.iter().map(|(sender, part)| {
-        MaskedSum::decode_range(parameters, blocks.clone(), part)
-            .or(Err(FoldError::Holder(*sender)))
+        MaskedSum::decode_range(parameters, blocks.clone(), part).or(Err(*sender))
     });
     let mut sum = decoded.next().expect("a job has a share")?;
     for part in decoded {

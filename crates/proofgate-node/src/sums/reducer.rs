@@ -1,41 +1,34 @@
-//! Adds one range of every holder's share, once for all coordinators.
+//! Adds one range of the shares of a site, once for all coordinators.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::{
-    FutureExt,
-    future::{BoxFuture, Shared, try_join_all},
-};
-use parking_lot::Mutex;
-use proofgate_core::{
-    Digest, SubmissionId, closing::FoldError, protobuf::Message, timeouts::NODE_DOWN_TIMEOUT,
-};
+use futures::future::{BoxFuture, try_join_all};
+use proofgate_core::{Digest, Principal, SubmissionId, protobuf::Message};
 use proofgate_proof::Parameters;
 use proofgate_transport::{Endpoint, Peer, Status};
-use tokio::time::{sleep, timeout};
 
 use super::{
-    messages::{ReduceRange, SumRange},
+    messages::{FoldJob, ReduceRange, SumRange},
     ranges::{add_parts, check_blocks, count_bytes},
+    shared_work::{PartResult, SharedWork},
 };
 use crate::{
     leader_connection::LeaderConnection,
-    node::{Node, run_computation, to_retry},
+    node::{Node, run_computation},
     schema,
 };
 
-type Reduction = Shared<BoxFuture<'static, Result<Bytes, FoldError>>>;
-/// Answers a [`SumRange`] from this node's own bodies.
-pub(crate) type LocalHolder =
-    Box<dyn Fn(SumRange) -> BoxFuture<'static, Result<Bytes, Status>> + Send + Sync>;
+/// Answers a [`SumRange`] on this node.
+pub(crate) type LocalHolder = Box<
+    dyn Fn(SumRange) -> BoxFuture<'static, Result<Result<Bytes, Principal>, Status>> + Send + Sync,
+>;
 
 pub(crate) struct Reducer {
     node: Arc<Node>,
     leader_connection: Arc<LeaderConnection>,
     local_holder: LocalHolder,
-    /// The running and the recent reductions, by the digest of their requests.
-    reductions: Mutex<HashMap<Digest, Reduction>>,
+    reductions: SharedWork,
 }
 
 impl Reducer {
@@ -48,70 +41,55 @@ impl Reducer {
             node,
             leader_connection,
             local_holder,
-            reductions: Mutex::default(),
+            reductions: SharedWork::default(),
         })
     }
 
     pub async fn handle_reduce(
         self: Arc<Self>,
         _: Peer,
-        request: ReduceRange,
-    ) -> Result<Result<Bytes, FoldError>, Status> {
+        mut request: ReduceRange,
+    ) -> Result<PartResult, Status> {
         if request.job.shares.is_empty() {
             return Err(Status::invalid_argument("a fold needs a share"));
         }
-        let context = self
-            .leader_connection
-            .get_round(request.job.round)
-            .await?
-            .context;
-        check_blocks(&context.parameters, &request.blocks)?;
+        let round = self.leader_connection.get_round(request.job.round).await?;
+        let parameters = round.context.parameters;
+        check_blocks(&parameters, &request.blocks)?;
+        let is_hashed = std::mem::take(&mut request.is_hashed);
         let key = Digest::compute(&schema::ReduceRange::encode_value(&request));
-        let start_reduction = || {
-            let reducer = self.clone();
-            let reduction = self.clone().reduce_range(context.parameters, request);
-            let reduction = reduction.boxed().shared();
-            let running = reduction.clone();
-            tokio::spawn(async move {
-                _ = running.await;
-                sleep(NODE_DOWN_TIMEOUT).await;
-                reducer.reductions.lock().remove(&key);
-            });
-            reduction
-        };
-        let reduction = (self.reductions.lock().entry(key))
-            .or_insert_with(start_reduction)
-            .clone();
-        Ok(reduction.await)
+        let reduction = self.clone().reduce_range(parameters, request);
+        Ok(match self.reductions.join_work(key, reduction).await {
+            Ok(range) if is_hashed => {
+                let hash = run_computation(range.len(), move || Digest::compute(&range)).await;
+                Ok(Bytes::copy_from_slice(&hash.0))
+            }
+            result => result,
+        })
     }
 
     async fn reduce_range(
         self: Arc<Self>,
         parameters: Parameters,
-        ReduceRange { job, blocks }: ReduceRange,
-    ) -> Result<Bytes, FoldError> {
+        ReduceRange { job, blocks, .. }: ReduceRange,
+    ) -> PartResult {
         let fetch_part = async |share: &(Endpoint, Vec<SubmissionId>)| {
-            let (holder, submissions) = share;
+            let (adder, job): (_, Arc<FoldJob>) =
+                (&share.0, job.select_shares(vec![share.clone()]).into());
             let request = SumRange {
-                weights: job.select_share(share).weights,
-                round: job.round,
-                submissions: submissions.clone(),
+                job: job.clone(),
                 blocks: blocks.clone(),
             };
-            let part = if holder.principal == self.node.principal {
-                let part = timeout(job.timeout, (self.local_holder)(request)).await;
-                part.unwrap_or_else(|elapsed| Err(to_retry(elapsed)))
-            } else {
-                self.node
-                    .sum_client
-                    .call(holder, request, job.timeout)
-                    .await
+            let part = match adder.principal == self.node.principal {
+                true => (self.local_holder)(request).await,
+                false => (self.node.sum_client.call(adder, request, Duration::MAX)).await,
             };
-            let part = part.map_err(|status| {
-                tracing::warn!(%holder, cause = status.message(), "cannot fetch a share of a fold");
-                FoldError::Holder(holder.principal)
-            })?;
-            Ok((holder.principal, part))
+            let part = part.unwrap_or_else(|status| {
+                tracing::warn!(%adder, cause = status.message(), "cannot fetch a share of a fold");
+                Err(adder.principal)
+            });
+            let part = part.map_err(|accused| job.assign_blame(adder.principal, accused))?;
+            Ok::<_, Principal>((adder.principal, part))
         };
         let parts = try_join_all(job.shares.iter().map(fetch_part)).await?;
         if let [(_, part)] = &parts[..] {

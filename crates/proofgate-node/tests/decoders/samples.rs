@@ -124,7 +124,7 @@ fn create_canonical(name: &str, rng: &mut StdRng) -> Vec<u8> {
         Member, ModelState, Projection, Refusal, ReleaseKey, RoundReport, Seal, Vec<v1::Command>,
         Approvals, Grant, SignedProposal, BankSizes, BankSigned<Commitment>, BankSigned<Header>,
         Endorsed<AcceptanceBatch>, Endorsed<Announcement>, Endorsed<Certificate>,
-        Endorsed<Committee>, Endorsed<Seal>,
+        Endorsed<CheckedFold>, Endorsed<Committee>, Endorsed<Seal>, Signed<CheckedFold>,
         Signed<AcceptanceBatch>, Signed<Announcement>, Signed<BodyReports>, Signed<Certificate>, Signed<Charter>, Signed<ClaimChecks>,
         Signed<Attestation>, Signed<Committee>, Signed<Eviction>, Signed<FrozenRecord>, Signed<Order>, Signed<Readiness>,
         Signed<PromotionRecord>, Signed<RefusalNotice>, Signed<RestartOrder>, Signed<Seal>, Signed<SubsetKey>, Signed<Verdicts>

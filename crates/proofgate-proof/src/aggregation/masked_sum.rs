@@ -110,18 +110,15 @@ impl MaskedSum {
 
     /// Returns the versioned, canonical encoding. It does not name the blocks.
     pub fn encode(&self) -> Vec<u8> {
-        let mut output = Vec::new();
-        self.extend_encoding(&mut output);
+        let mut output = vec![FORMAT_VERSION];
+        self.parameters
+            .pack_blocks(self.get_blocks(), &self.residues, &mut output);
         output
     }
 
-    /// Extends `encoded`, which is empty or the encoding of the preceding blocks, by this sum's blocks.
-    pub fn extend_encoding(&self, encoded: &mut Vec<u8>) {
-        if encoded.is_empty() {
-            encoded.push(FORMAT_VERSION);
-        }
-        self.parameters
-            .pack_blocks(self.get_blocks(), &self.residues, encoded);
+    /// Extends `encoded`, which is empty or the encoding of some blocks, by `next`, the encoding of the following ones.
+    pub fn append_encoding(encoded: &mut Vec<u8>, next: &[u8]) {
+        encoded.extend_from_slice(&next[usize::from(!encoded.is_empty())..]);
     }
 
     /// The inverse of [`Self::encode`], for a sum of whole masked updates.

@@ -405,7 +405,7 @@ fn sums_of_ranges_merge_into_the_whole_sum() {
                 .merge_encoded(&whole.encode(), crate::Multiplier::ONE)
                 .unwrap();
             assert_eq!(sum.encode(), extracted.encode());
-            sum.extend_encoding(&mut encoded);
+            MaskedSum::append_encoding(&mut encoded, &sum.encode());
             assert_eq!(
                 unmask(parameters, &sum, &mask_sums).is_ok(),
                 range_len == block_count

@@ -376,26 +376,15 @@ define_tests! {
     ingest_node_whose_sums_are_always_wrong_is_bypassed: return_wrong_sums(Setup::new(3, 3), Role::Ingest, "fail");
 }
 
-/// One coordinate is off by one, which only the audit against the commitments can notice.
-/// A wrong share may miss the sealed sum: its fold can be replaced, and two flips of one bit can cancel.
+/// One coordinate is off by one. The other holder's sum differs, so no audit fails.
 async fn return_wrong_sums(setup: Setup, role: Role, action: &str) {
-    const MAX_ROUND_COUNT: usize = 30;
     let cluster = Cluster::start(setup).await;
-    let mut nodes = cluster.nodes.list_nodes(role);
-    for _ in 0..MAX_ROUND_COUNT {
-        cluster.arm_failpoint(nodes[0], "wrong_sum", action);
-        cluster.run_round().await;
-        let alarms = cluster.operator.get_status().await.unwrap().alarms;
-        if alarms.iter().any(|alarm| alarm.kind == "audit_failed") {
-            break;
-        }
-        // A fold asks few of the holders, and may never ask this one.
-        if !cluster.has_fired(nodes[0], "wrong_sum") {
-            cluster.disarm_failpoint(nodes[0], "wrong_sum");
-            nodes.rotate_left(1);
-        }
-    }
-    cluster.wait_for_alarm("audit_failed", None).await;
+    let node = cluster.nodes.list_nodes(role)[0];
+    cluster.arm_failpoint(node, "wrong_sum", action);
+    cluster.run_rounds_until_fired(node, "wrong_sum").await;
+    cluster.wait_for_alarm("sum_disagreement", None).await;
+    let alarms = cluster.operator.get_status().await.unwrap().alarms;
+    assert!(alarms.iter().all(|alarm| alarm.kind != "audit_failed"));
     cluster.run_round().await;
     cluster.assert_no_exits();
 }

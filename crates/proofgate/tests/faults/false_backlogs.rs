@@ -3,8 +3,11 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
-use proofgate_core::{Principal, Role};
-use proofgate_node::rpc::{FoldJob, Heartbeat, IngestLoad, StoreFold};
+use proofgate_core::{
+    BankId, Digest, Principal, Role, SubmissionId,
+    folding::{Adder, FoldPlan},
+};
+use proofgate_node::rpc::{ComputeFold, Heartbeat, IngestLoad};
 use proofgate_proto::{status::Alarm, upload::Upload};
 use proofgate_transport::{Client, Endpoint, Identity, pki};
 use tokio::time::sleep;
@@ -147,30 +150,40 @@ async fn alarm_kind_of_another_node_cannot_end_its_label() {
 async fn only_the_leader_requests_a_fold_and_only_of_the_banks_of_the_round() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
-    for (sender_index, participant_count, expected) in
-        [(1, 9, "is not the leader"), (0, 11, "exceeds the 10 banks")]
-    {
+    // A plan that passes the checks fails for its bodies, which no node holds.
+    for (sender_index, body_count, expected) in [
+        (1, 10, "is not the leader"),
+        (0, 11, "Failed(NoMajority)"),
+        (0, 10, "Failed(Holder("),
+    ] {
         wait_until(expected, async || {
             let coordinators = cluster.list_leader_first().await;
-            let target = cluster.get_endpoint(coordinators[2]);
-            let job = FoldJob {
+            let nodes = [1, 2].map(|index| cluster.get_endpoint(coordinators[index]));
+            let [first, second] = nodes.each_ref().map(|it| Adder {
+                node: it.principal,
+                source: None,
+            });
+            let ids = (0..body_count).map(|bank| SubmissionId {
+                bank: BankId(bank),
+                digest: Digest::default(),
+            });
+            let request = ComputeFold {
                 round: round.id,
-                nonce: 0,
-                shares: vec![(target.clone(), Vec::new())],
-                weights: Default::default(),
-                timeout: Duration::from_secs(1),
-            };
-            let request = StoreFold {
-                job: Arc::new(job),
-                base: None,
-                participant_count,
-                corrections: Vec::new(),
-                class_sums: Vec::new(),
-                is_direct: true,
+                nonce: rand::random(),
+                min_log_index: 0,
+                plan: Arc::new(FoldPlan {
+                    accepted_count: 0,
+                    pending: ids.collect(),
+                    adders: vec![(first, second); body_count as usize],
+                    hedge_delay: Duration::from_secs(30),
+                }),
+                nodes: nodes.to_vec(),
             };
             let client = cluster.open_node_client(coordinators[sender_index]);
-            let response = client.call(&target, request, Duration::from_secs(30)).await;
-            response.is_err_and(|status| status.message().contains(expected))
+            let response = client
+                .call(&nodes[1], request, Duration::from_secs(30))
+                .await;
+            format!("{response:?}").contains(expected)
         })
         .await;
     }

@@ -2,18 +2,18 @@
 
 use std::{sync::Arc, time::Duration};
 
+use proofgate_client::SendOptions;
 use proofgate_core::{
-    AbortReason, BankId, Role,
-    closing::{FoldError, RoundWait},
+    AbortReason, BankId, Principal, Role,
+    closing::RoundWait,
+    folding::{Adder, FoldError, FoldPlan, FoldReply},
     state::Operation,
 };
-use proofgate_node::rpc::{FoldJob, ReduceRange, StoreFold, SumRange};
-use proofgate_transport::{Peer, Router};
-use tokio::sync::{Notify, watch};
+use proofgate_node::rpc::ComputeFold;
+use tokio::sync::Notify;
 
-use crate::{
-    evicted_servers::start_server,
-    support::{ANY_NODE, Cluster, Setup, run_with_timeout, wait_for, wait_until},
+use crate::support::{
+    ANY_NODE, Cluster, Proven, Round, Setup, assert_stalls, run_with_timeout, wait_for, wait_until,
 };
 
 pub async fn wait_for_fold(cluster: &Cluster, participant_count: u32) {
@@ -22,6 +22,40 @@ pub async fn wait_for_fold(cluster: &Cluster, participant_count: u32) {
         status.rounds[0].folded_count == participant_count
     })
     .await;
+}
+
+/// Asks `target`, as the leader, for the fold of `bodies` alone. The first of `adders` holds them.
+pub async fn request_fold(
+    (cluster, round): (&Cluster, &Round<'_>),
+    (target, adders): (Principal, [Principal; 2]),
+    bodies: &[&Proven],
+    hedge_delay: Duration,
+) -> FoldReply {
+    let [first, second] = adders.map(|node| Adder {
+        node,
+        source: Some(adders[0]).filter(|&holder| holder != node),
+    });
+    let ids = bodies
+        .iter()
+        .map(|it| it.submission.header.statement.compute_id());
+    let request = ComputeFold {
+        round: round.id,
+        nonce: rand::random(),
+        min_log_index: 0,
+        plan: Arc::new(FoldPlan {
+            accepted_count: 0,
+            pending: ids.collect(),
+            adders: vec![(first, second); bodies.len()],
+            hedge_delay,
+        }),
+        nodes: adders.map(|node| cluster.get_endpoint(node)).into(),
+    };
+    wait_for("the reply to a fold", async || {
+        let client = cluster.open_node_client(cluster.wait_for_leader().await);
+        let endpoint = cluster.get_endpoint(target);
+        (client.call(&endpoint, request.clone(), Duration::MAX).await).ok()
+    })
+    .await
 }
 
 #[tokio::test]
@@ -79,6 +113,71 @@ async fn loss_of_unfolded_bodies_raises_an_alarm_and_ends_the_round() {
     cluster.assert_no_exits();
 }
 
+/// Of the later bodies, some have only the liar left. Two other sites then check and add its bytes.
+#[tokio::test]
+async fn false_share_voids_no_receipt_if_the_other_holder_loses_its_bodies() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    // The first round may begin before the ingest nodes are up.
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    let (honest, nodes) = (round.prove_honest(), cluster.nodes.list_nodes(Role::Ingest));
+    let lose_bodies = |nodes: &[Principal]| {
+        cluster.kill_nodes(nodes);
+        for &node in nodes {
+            _ = std::fs::remove_dir_all(cluster.get_data_path(node).join("bodies"));
+        }
+    };
+    cluster.arm_failpoint(nodes[0], "wrong_sum", "fail");
+    round.expect_receipts(&honest[..3]).await;
+    cluster.wait_for_alarm("sum_disagreement", None).await;
+    round.verify_without_fold(&honest[3..]).await;
+    lose_bodies(&nodes[1..2]);
+    // No body is copied or uploaded again.
+    cluster.arm_failpoint(ANY_NODE, "body_write", "fail");
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    wait_for_fold(&cluster, 6).await;
+    lose_bodies(&[nodes[0], nodes[2]]);
+    round.expect_receipts(&honest[3..]).await;
+    round.finish().await;
+    let alarms = cluster.operator.get_status().await.unwrap().alarms;
+    assert!(alarms.iter().all(|alarm| alarm.kind != "audit_failed"));
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
+async fn leader_cannot_have_one_site_add_a_body_alone() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let round = cluster.open_round().await;
+    let (honest, nodes) = (round.prove_honest(), cluster.list_leader_first().await);
+    round.store_body_at(&honest[0], nodes[0]).await;
+    let call = (nodes[1], [nodes[0]; 2]);
+    let reply = request_fold((&cluster, &round), call, &[&honest[0]], Duration::MAX).await;
+    assert_eq!(reply, FoldReply::Failed(FoldError::NoMajority));
+}
+
+/// The leader logs acceptances without a fold, and then one of the two signers cannot write the fold.
+#[tokio::test]
+async fn coordinator_signs_no_receipt_before_it_has_synced_the_sum() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    let round = cluster.open_round().await;
+    let (honest, nodes) = (round.prove_honest(), cluster.list_leader_first().await);
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    cluster.arm_failpoint(ANY_NODE, "defer_acceptances", "fail");
+    round.store_bodies(&honest).await;
+    round.wait_for_acceptances(honest.len() as u32).await;
+    let send = || round.send_submission(&honest[0], SendOptions::default());
+    assert_stalls("a receipt without a fold", send()).await;
+    cluster.arm_failpoint(nodes[1], "blob_write", "fail");
+    cluster.arm_failpoint(nodes[2], "sign_receipts", "fail");
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    wait_for_fold(&cluster, 6).await;
+    assert_stalls("a receipt from a signer without the sum", send()).await;
+    cluster.disarm_failpoint(nodes[1], "blob_write");
+    round.expect_receipts(&honest).await;
+    round.finish().await;
+}
+
+/// Two sites return the same false sum.
 #[tokio::test]
 async fn wrong_fold_fails_the_audit_and_is_recomputed_from_the_bodies() {
     let cluster = Cluster::start(Setup::new(3, 3)).await;
@@ -209,91 +308,16 @@ async fn folds_that_no_majority_stores_do_not_accumulate() {
     cluster.assert_no_exits();
 }
 
-/// A mock holder never answers. The third request has fewer participants, as one that was reordered may have.
 #[tokio::test]
-async fn each_request_for_a_fold_cancels_the_running_one() {
-    let cluster = Cluster::start(Setup::new(4, 0)).await;
-    let round = cluster.open_round().await;
-    let coordinators = cluster.list_leader_first().await;
-    let [target, holder] = [1, 2].map(|index| cluster.get_endpoint(coordinators[index]));
-    cluster.kill_nodes(&[holder.principal]);
-    let requested_nonce = Arc::new(watch::Sender::new(0));
-    let record_request = async |nonce: Arc<watch::Sender<u64>>, _: Peer, request: ReduceRange| {
-        nonce.send_replace(request.job.nonce);
-        std::future::pending().await
-    };
-    let router = Router::new().route(&requested_nonce, record_request);
-    let _server = start_server(&cluster, &holder, router).await;
-    let request_fold = async |nonce, participant_count| {
-        let request = StoreFold {
-            job: Arc::new(FoldJob {
-                round: round.id,
-                nonce,
-                shares: vec![(holder.clone(), Vec::new())],
-                weights: Default::default(),
-                timeout: Duration::from_secs(3_600),
-            }),
-            base: None,
-            participant_count,
-            corrections: Vec::new(),
-            class_sums: Vec::new(),
-            is_direct: true,
-        };
-        wait_for("the end of a fold", async || {
-            let client = cluster.open_node_client(cluster.wait_for_leader().await);
-            (client
-                .call(&target, request.clone(), request.job.timeout)
-                .await)
-                .ok()
-        })
-        .await
-    };
-    let mut nonces = requested_nonce.subscribe();
-    let mut running = Box::pin(request_fold(1, 2));
-    for (nonce, participant_count) in [(2, 2), (3, 1)] {
-        tokio::select! {
-            result = &mut running => panic!("the fold has ended by itself with {result:?}"),
-            _ = nonces.wait_for(|&requested| requested == nonce - 1) => {}
-        }
-        let mut next = Box::pin(request_fold(nonce, participant_count));
-        tokio::select! {
-            result = &mut next => panic!("the later fold has ended with {result:?}"),
-            result = running => assert_eq!(result, Err(FoldError::NoMajority)),
-        }
-        running = next;
-    }
-    round.submit_all().await;
-    round.finish().await;
-}
-
-/// After two timeouts, the caller's timeout allows for thin links, and can be minutes.
-#[tokio::test]
-async fn holder_reports_its_hung_read_before_the_timeout_of_the_call() {
+async fn coordinator_names_a_holder_whose_read_hangs_and_the_fold_is_replaced() {
     let cluster = Cluster::start(Setup::new(3, 0)).await;
     let round = cluster.open_round().await;
-    let (honest, coordinators) = (round.prove_honest(), cluster.list_leader_first().await);
-    let holder = coordinators[1];
+    let (honest, nodes) = (round.prove_honest(), cluster.list_leader_first().await);
+    let holder = nodes[1];
     cluster.arm_failpoint(holder, "sum_read", "hang");
     round.store_body_at(&honest[0], holder).await;
-    let request = SumRange {
-        round: round.id,
-        submissions: vec![honest[0].submission.header.statement.compute_id()],
-        weights: Default::default(),
-        blocks: 0..1,
-    };
-    let (client, endpoint) = (
-        cluster.open_node_client(coordinators[0]),
-        cluster.get_endpoint(holder),
-    );
-    let call = client.call(&endpoint, request, Duration::from_secs(3_600));
-    let status = run_with_timeout("the holder's error", call)
-        .await
-        .unwrap_err();
-    assert!(
-        status.message().contains("a read of a body has not ended"),
-        "{status:?}"
-    );
     round.expect_receipts(&honest).await;
+    assert!(cluster.count_hung_threads(holder, "sum_read") > 0);
     round.finish().await;
     cluster.assert_no_exits();
 }

@@ -1,11 +1,13 @@
 //! Every node loses power at once, and with it every write that it has not synced.
 
-use std::{fs, sync::Arc};
+use std::{fs, time::Duration};
 
-use proofgate_core::timeouts::CALL_TIMEOUT;
-use proofgate_node::rpc::{FoldJob, StoreFold};
+use proofgate_core::folding::FoldReply;
 
-use crate::support::{ANY_NODE, Cluster, Setup, choose_coordinator, run_with_timeout, wait_for};
+use crate::{
+    folds::{request_fold, wait_for_fold},
+    support::{ANY_NODE, Cluster, Setup, run_with_timeout},
+};
 
 async fn start_cluster(ingest_node_count: u32) -> Cluster {
     let enable_power_loss = |cluster: &Cluster| {
@@ -85,7 +87,7 @@ async fn logged_fold_survives_recounts_while_the_applied_state_lags() {
     let cluster = Cluster::start(Setup::new(3, 0)).await;
     let round = cluster.open_round().await;
     let (honest, coordinators) = (round.prove_honest(), cluster.list_leader_first().await);
-    let (holder, source) = (coordinators[2], cluster.get_endpoint(coordinators[0]));
+    let (leader, holder) = (coordinators[0], coordinators[2]);
     let count_folds = |prefix: &str| {
         let entries = fs::read_dir(cluster.get_data_path(holder).join("blobs")).unwrap();
         let names = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap());
@@ -95,48 +97,53 @@ async fn logged_fold_survives_recounts_while_the_applied_state_lags() {
     cluster.arm_failpoint(holder, "apply_signatures", "fail");
     // Every majority then includes `holder`.
     cluster.arm_failpoint(coordinators[1], "blob_write", "fail");
-    for proven in &honest[..2] {
-        round.store_body_at(proven, source.principal).await;
-        (round.expect_receipt(proven, choose_coordinator(source.principal))).await;
+    // The signatures on the first receipt then precede the second fold in the log.
+    cluster.arm_failpoint(ANY_NODE, "sign_receipts", "fail");
+    round.store_bodies(&honest[..1]).await;
+    wait_for_fold(&cluster, 1).await;
+    cluster.arm_failpoint(ANY_NODE, "accept", "fail");
+    round.store_bodies(&honest[1..2]).await;
+    cluster.wait_for_failpoint(ANY_NODE, "accept").await;
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    for proven in &honest[2..] {
+        round.store_body_at(proven, leader).await;
     }
+    cluster.disarm_failpoint(ANY_NODE, "sign_receipts");
+    cluster.wait_for_failpoint(holder, "apply_signatures").await;
+    cluster.disarm_failpoint(ANY_NODE, "accept");
+    cluster
+        .wait_for_status(leader, "the second fold", |it| {
+            it.rounds[0].folded_count == 2
+        })
+        .await;
     assert_eq!(count_folds(".fold-1-2-"), 1);
 
-    let client = cluster.open_node_client(source.principal);
-    let request_recount = async |weight: u32| {
-        let id = honest[0].submission.header.statement.compute_id();
-        let request = StoreFold {
-            job: Arc::new(FoldJob {
-                round: round.id,
-                nonce: weight.into(),
-                shares: vec![(source.clone(), vec![id])],
-                weights: [(id.bank, weight)].into(),
-                timeout: CALL_TIMEOUT,
-            }),
-            base: None,
-            participant_count: 3,
-            corrections: Vec::new(),
-            class_sums: Vec::new(),
-            is_direct: true,
-        };
-        let endpoint = cluster.get_endpoint(holder);
-        let call = async || {
-            client
-                .call(&endpoint, request.clone(), 10 * CALL_TIMEOUT)
-                .await
-                .ok()
-        };
-        wait_for("the answer to a recount", call).await
+    let adders = [leader, coordinators[1]];
+    let sets = Vec::from_iter((0..4).map(|index| {
+        let bodies = honest[2..].iter().enumerate().filter(|it| it.0 != index);
+        Vec::from_iter(bodies.map(|(_, proven)| proven))
+    }));
+    let request_recount = async |index: usize| {
+        request_fold(
+            (&cluster, &round),
+            (holder, adders),
+            &sets[index],
+            Duration::MAX,
+        )
+        .await
     };
-    for weight in 2..5 {
-        _ = request_recount(weight).await;
+    for index in 0..3 {
+        request_recount(index).await;
     }
     assert_eq!(count_folds(".fold-1-2-"), 1);
 
     cluster.disarm_failpoint(holder, "apply_signatures");
-    for weight in 5..8 {
-        request_recount(weight).await.unwrap();
+    for index in [3, 0, 1] {
+        assert!(matches!(request_recount(index).await, FoldReply::Stored(_)));
     }
     assert_eq!([".fold-1-2-", ".fold-1-3-"].map(count_folds), [1, 3]);
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    round.expect_receipts(&honest).await;
     cluster.disarm_failpoint(coordinators[1], "blob_write");
     round.finish().await;
 }

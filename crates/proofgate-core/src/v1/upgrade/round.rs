@@ -17,6 +17,7 @@ impl Upgrade for Round {
     fn upgrade(self) -> Self::Current {
         Self::Current {
             fold: None,
+            checked_fold: None,
             bank_count: None,
             masked_sum: self.masked_sum,
             announcement: self.announcement.upgrade(),

@@ -58,7 +58,6 @@ impl FinalizerDriver {
             };
             let applied = &self.components.replica.applied;
             let runner = applied.wait_for_ledger(create_runner).await;
-            self.components.folds.connect_to_holders();
             // Once the log has the certificate, a coordinator without the result downloads its blobs.
             self.finalize_round(&runner).await;
         }

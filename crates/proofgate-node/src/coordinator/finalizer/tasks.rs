@@ -20,7 +20,7 @@ use super::result::{AuditedResult, Failure, ResultInputs, compute_result};
 use crate::{
     coordinator::{
         blobs::BlobStore, distributor::ResultDistributor, exchange::OwnSignatures,
-        folds::FoldStore, mask_sums::MaskSums, signing::LocalSigner,
+        folds::FoldRunner, mask_sums::MaskSums, signing::LocalSigner,
     },
     failpoint,
     leader_connection::LeaderConnection,
@@ -41,7 +41,7 @@ pub(in crate::coordinator) struct Components {
     pub signer: LocalSigner,
     pub signatures: Arc<OwnSignatures>,
     pub blobs: Arc<BlobStore>,
-    pub folds: Arc<FoldStore>,
+    pub folds: Arc<FoldRunner>,
     pub mask_sums: Arc<MaskSums>,
     pub distributor: Arc<ResultDistributor>,
 }

@@ -3,13 +3,16 @@
 use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 
 use futures::{
-    FutureExt, StreamExt,
-    future::{Fuse, FusedFuture, OptionFuture},
-    stream::FuturesUnordered,
+    FutureExt, Stream, StreamExt,
+    future::{OptionFuture, ready},
+    stream::{self, SelectAll, abortable},
 };
 use proofgate_core::{
-    BlobRef,
-    closing::{FoldAction, FoldError, FoldInputs, FoldPlan, FoldScheduler},
+    Member,
+    folding::{
+        FoldAction, FoldEvent, FoldInputs, FoldOutcome, FoldPlan, FoldReply, FoldScheduler,
+        FoldTally,
+    },
     state::{ClusterState, Command, Round, RoundCommand},
     timeouts::RETRY_DELAY,
 };
@@ -17,10 +20,7 @@ use proofgate_proto::get_endpoint;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Leader;
-use crate::{
-    failpoint,
-    sums::{FoldJob, StoreFold, select_error},
-};
+use crate::{failpoint, sums::ComputeFold};
 
 impl Leader {
     pub(super) async fn seal_rounds(self: Arc<Self>) -> Infallible {
@@ -38,142 +38,151 @@ impl Leader {
         let mut audit_failures = self.coordinator.audit_failures.clone();
         let acceptances = &self.coordinator.replica.acceptances;
         let mut scheduler = FoldScheduler::default();
-        let classes = applied.read().derive_current_classes();
-        let (mut running, mut result) = (Box::pin(Fuse::terminated()), None);
-        let mut commit = Box::pin(Fuse::terminated());
+        let (mut events, mut event, mut handles) = (SelectAll::new(), None, BTreeMap::new());
         loop {
-            let is_committing = !commit.is_terminated();
             let (health, failures) = (self.build_health(), *audit_failures.borrow_and_update());
             let registry = applied.read().registry.clone();
             let step = |round: &Round| {
                 let is_current =
                     (failures.round, failures.masked_sum) == (number, round.masked_sum);
                 let queue = acceptances.lock();
-                if queue.list_pending(round).count() == round.ledger.get_pending_count() as usize {
+                if failpoint::is_enabled()
+                    && queue.list_pending(round).count()
+                        == round.ledger.get_pending_count() as usize
+                {
                     failpoint::trigger("all_verified");
                 }
                 let inputs = FoldInputs {
                     health: &health,
                     registry: &registry,
                     queue: &queue,
-                    classes: &classes,
                     audit_failure_count: is_current.then_some(failures.count),
-                    is_committing,
                 };
-                let action = scheduler.step(round, inputs, result.take(), origin.elapsed());
-                (action, FoldScheduler::get_trigger(round, &queue))
+                let actions = scheduler.step(round, inputs, event.take(), origin.elapsed());
+                (actions, FoldScheduler::get_trigger(round, &queue))
             };
-            let Some((action, trigger)) = applied.inspect_round(number, step) else {
+            let Some((actions, trigger)) = applied.inspect_round(number, step) else {
                 return;
             };
             self.pool.lock().unreadable_holders = scheduler.list_unreadable_holders().collect();
+            for action in actions {
+                events.push(match action {
+                    FoldAction::Start(id, plan) => {
+                        let (outcomes, handle) = abortable(self.run_fold(number, plan));
+                        handles.insert(id, handle);
+                        outcomes.map(move |it| (id, FoldEvent::Replied(it))).boxed()
+                    }
+                    FoldAction::Commit(id, commands) => {
+                        let commit = self.commit_sum(number, commands);
+                        commit.map(move |it| (id, it)).into_stream().boxed()
+                    }
+                });
+            }
+            let ended = handles.extract_if(.., |&id, _| !scheduler.is_running(id));
+            ended.for_each(|(_, handle)| handle.abort());
             let find_change = |state: &ClusterState| {
                 let round = state.round.as_ref();
                 let round = round.filter(|round| round.get_number() == number);
                 let current = round.map(|it| FoldScheduler::get_trigger(it, &acceptances.lock()));
                 (current.as_ref() != Some(&trigger)).then_some(())
             };
-            match action {
-                FoldAction::Start(plan) => running.set(self.run_fold(number, plan).fuse()),
-                FoldAction::Commit(command) => commit.set(self.commit_sum(number, command).fuse()),
-                FoldAction::Wait(time) => tokio::select! {
-                    ended = &mut running => result = Some(ended),
-                    () = &mut commit => {}
-                    () = applied.wait_for_ledger(find_change) => {}
-                    Some(()) = OptionFuture::from(time.map(|time| sleep_until(origin + time))) => {}
-                    _ = audit_failures.changed() => {}
-                },
+            let wake = (scheduler.get_wake_time()).map(|time| sleep_until(origin + time));
+            tokio::select! {
+                biased;
+                Some(next) = events.next() => event = Some(next),
+                () = applied.wait_for_ledger(find_change) => {}
+                Some(()) = OptionFuture::from(wake) => {}
+                _ = audit_failures.changed() => {}
             }
         }
     }
 
-    async fn commit_sum(&self, number: u64, command: RoundCommand) {
-        if matches!(command, RoundCommand::Seal { .. }) {
-            failpoint::wait_while_armed("seal").await;
-            failpoint::trigger("sum_replicated");
-        }
-        let submissions = match &command {
-            RoundCommand::Accept { decisions, .. } => {
+    async fn commit_sum(&self, number: u64, commands: Vec<RoundCommand>) -> FoldEvent {
+        let mut submissions = Vec::new();
+        for command in &commands {
+            if let RoundCommand::Seal { .. } = command {
+                failpoint::wait_while_armed("seal").await;
+                failpoint::trigger("sum_replicated");
+            } else if let RoundCommand::Accept { decisions, .. } = command {
                 failpoint::wait_while_armed("accept").await;
-                decisions.submissions.clone()
+                submissions.extend(&decisions.submissions);
             }
-            _ => Vec::new(),
-        };
-        let commands = vec![Command::Round(number, command)];
+        }
+        let commands = commands.into_iter().map(|it| Command::Round(number, it));
         let replica = &self.coordinator.replica;
-        if replica.commit_as_leader(commands).await.is_err() {
-            return sleep(RETRY_DELAY).await;
+        if replica.commit_as_leader(commands.collect()).await.is_err() {
+            sleep(RETRY_DELAY).await;
+            return FoldEvent::CommitFailed;
         }
         replica.acceptances.lock().remove_submissions(&submissions);
         let requeue = |round: &Round| self.requeue_unverified(round, &submissions);
         self.coordinator.applied.inspect_round(number, requeue);
+        FoldEvent::Committed
     }
 
-    async fn run_fold(&self, round: u64, plan: FoldPlan) -> Result<BlobRef, FoldError> {
-        failpoint::wait_while_armed("fold").await;
-        let body_count: usize = plan.shares.values().map(Vec::len).sum();
-        let (holder_count, start) = (plan.shares.len(), Instant::now());
-        let result = self.store_on_majority(round, plan).await;
-        let elapsed_ms = start.elapsed().as_millis();
-        match result {
-            Ok(_) => tracing::debug!(round, body_count, holder_count, elapsed_ms, "folded"),
-            Err(error) => tracing::warn!(round, body_count, elapsed_ms, ?error, "a fold failed"),
-        }
-        result
-    }
-
-    /// Returns the sum that a majority of the coordinators has computed from `plan` and stored.
-    async fn store_on_majority(&self, round: u64, plan: FoldPlan) -> Result<BlobRef, FoldError> {
-        let view = self.build_view();
-        let shares = plan.shares.into_iter().map(|(node, submissions)| {
-            let holder = view.find_ingest(node).ok_or(FoldError::Holder(node))?;
-            Ok((holder.endpoint.clone(), submissions))
-        });
-        let request = StoreFold {
-            base: plan.base,
-            participant_count: plan.participant_count,
-            is_direct: plan.is_direct,
-            corrections: plan.weights.corrections,
-            class_sums: plan.weights.class_sums,
-            job: Arc::new(FoldJob {
-                round: self.coordinator.applied.get_round_id(round),
-                nonce: rand::random(),
-                shares: shares.collect::<Result<_, _>>()?,
-                weights: plan.weights.weights,
-                timeout: plan.range_timeout,
-            }),
+    /// Asks every member for the fold of `plan`, and returns the outcomes of their replies.
+    fn run_fold(&self, round: u64, plan: Arc<FoldPlan>) -> impl Stream<Item = FoldOutcome> + Send {
+        let (applied, view, start) = (&self.coordinator.applied, self.build_view(), Instant::now());
+        let nodes = plan.collect_nodes();
+        let (body_count, node_count) = (plan.adders.len(), nodes.len());
+        let request = ComputeFold {
+            round: applied.get_round_id(round),
+            nonce: rand::random(),
+            min_log_index: applied.get_index(),
+            plan,
+            nodes: (nodes.into_iter())
+                .filter_map(|node| Some(view.find_ingest(node)?.endpoint.clone()))
+                .collect(),
         };
-        let committee = self
-            .coordinator
-            .applied
-            .read()
-            .committees
-            .get_latest()
-            .clone();
-        let members: Vec<_> = committee.members.iter().map(get_endpoint).collect();
-        let client = &self.coordinator.node.client;
-        let mut calls: FuturesUnordered<_> = (members.iter())
-            .filter(|member| !view.is_abandoned(member.principal))
-            .map(|member| client.call(member, request.clone(), plan.timeout))
-            .collect();
-        let (mut counts, mut errors) = (BTreeMap::new(), Vec::new());
-        while let Some(response) = calls.next().await {
-            match response {
-                Ok(Ok(blob)) => *counts.entry(blob).or_insert(0) += 1,
-                Ok(Err(error)) => errors.push(error),
-                Err(status) => tracing::debug!(cause = status.message(), "no fold was stored"),
-            }
-            let best = counts.iter().max_by_key(|(_, count)| **count);
-            match best {
-                Some((&blob, &count)) if count >= committee.get_majority() => return Ok(blob),
-                _ if best.map_or(0, |(_, count)| *count) + calls.len()
-                    < committee.get_majority() =>
-                {
-                    break;
+        let committee = Arc::new(applied.read().committees.get_latest().clone());
+        let replies = committee.members.iter().map(|member| {
+            let (id, replies) = (member.id, self.poll_member(member, request.clone()));
+            replies.map(move |reply| (id, reply)).boxed()
+        });
+        let (replies, mut tally) = (stream::select_all(replies), FoldTally::new(committee));
+        let outcomes = replies.filter_map(move |(id, reply)| ready(tally.record_reply(id, reply)));
+        let outcomes = failpoint::wait_while_armed("fold").map(|()| outcomes);
+        outcomes.flatten_stream().inspect(move |outcome| {
+            let elapsed_ms = start.elapsed().as_millis();
+            match outcome {
+                FoldOutcome::Stored(_) => {
+                    tracing::debug!(round, body_count, node_count, elapsed_ms, "folded")
                 }
-                _ => {}
+                _ => tracing::warn!(
+                    round,
+                    body_count,
+                    elapsed_ms,
+                    ?outcome,
+                    "a fold is not stored"
+                ),
             }
-        }
-        Err(select_error(errors).unwrap_or(FoldError::NoMajority))
+        })
+    }
+
+    /// Repeats `request` until `member` has stored the fold or failed. A call without a reply gives `None`.
+    fn poll_member(
+        &self,
+        member: &Member,
+        request: ComputeFold,
+    ) -> impl Stream<Item = Option<FoldReply>> + Send + use<'_> {
+        let (coordinator, endpoint) = (&self.coordinator, get_endpoint(member));
+        let timeout = request.plan.hedge_delay + coordinator.replica.get_commit_timeout();
+        stream::unfold(Some(false), move |has_failed| {
+            let (endpoint, request) = (endpoint.clone(), request.clone());
+            async move {
+                if has_failed? {
+                    sleep(RETRY_DELAY).await;
+                }
+                let reply = coordinator
+                    .node
+                    .client
+                    .call(&endpoint, request, timeout)
+                    .await
+                    .ok();
+                let is_open = matches!(reply, None | Some(FoldReply::Running { .. }));
+                let has_failed = is_open.then_some(reply.is_none());
+                Some((reply, has_failed))
+            }
+        })
     }
 }

@@ -5,7 +5,7 @@
 
 use crate::{BlobRef, state::Fold};
 
-/// A leader that requests a fold has abandoned its earlier ones, except for the base. Requests can be
+/// A leader that requests a fold has abandoned its earlier ones, except for those on which it builds. Requests can be
 /// reordered, so this many of those are kept all the same.
 const KEPT_UNLOGGED_COUNT: usize = 2;
 
@@ -44,6 +44,11 @@ impl FoldRetention {
         self.stored.contains(&fold)
     }
 
+    /// Returns whether any fold on the disk has the blob `sum`.
+    pub fn has_sum(&self, sum: BlobRef) -> bool {
+        self.stored.iter().any(|it| it.fold.masked_sum == sum)
+    }
+
     /// Notes that the write of `fold` has ended.
     pub fn record_write(&mut self, fold: StoredFold) {
         self.stored.push(fold);
@@ -56,18 +61,21 @@ impl FoldRetention {
         Vec::from_iter((self.stored).extract_if(.., |it| it.get_position() < position))
     }
 
-    /// Lists the folds that seem abandoned when `next` is to be written on top of `base`. `logged` may lag, as it
-    /// does after a power loss, so the list can include the latest fold in the log.
+    /// Lists the folds that seem abandoned when `next` is to be written, apart from the `kept` ones. `logged` may lag,
+    /// as it does after a power loss, so the list can include the latest fold in the log.
     pub fn list_candidates(
         &self,
         next: StoredFold,
-        base: Option<BlobRef>,
+        kept: &[BlobRef],
         logged: Option<Fold>,
     ) -> Vec<StoredFold> {
-        let logged = logged.map(|it| it.masked_sum);
-        let needed = [base, logged, Some(next.fold.masked_sum)];
+        let needed = logged
+            .into_iter()
+            .chain([next.fold])
+            .map(|it| it.masked_sum);
+        let needed = Vec::from_iter(needed.chain(kept.iter().copied()));
         let unlogged = (self.stored.iter().copied())
-            .filter(|it| it.round == next.round && !needed.contains(&Some(it.fold.masked_sum)));
+            .filter(|it| it.round == next.round && !needed.contains(&it.fold.masked_sum));
         unlogged.rev().skip(KEPT_UNLOGGED_COUNT).collect()
     }
 
@@ -119,7 +127,8 @@ mod tests {
                         };
                         let next = StoredFold { round: 1, fold };
                         let base = logged.filter(|_| rng.random()).map(|it| it.masked_sum);
-                        let candidates = retention.list_candidates(next, base, log[applied_index]);
+                        let candidates =
+                            retention.list_candidates(next, base.as_slice(), log[applied_index]);
                         if !candidates.is_empty() {
                             applied_index = log.len() - 1;
                         }

@@ -1,0 +1,151 @@
+//! Chooses the two nodes that add each body, and avoids those that have failed.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use super::{Adder, FoldError, FoldPlan};
+use crate::{
+    NodeRegistry, Principal, SiteId,
+    closing::ClusterHealth,
+    state::Attempt,
+    timeouts::{Backoff, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT},
+};
+
+/// The time for which a node is avoided after a failure. Its bodies meanwhile cost a transfer each.
+const AVOIDANCE: Backoff = Backoff::new(NODE_DOWN_TIMEOUT, NODE_DOWN_TIMEOUT.saturating_mul(16));
+/// Each further adder costs the transfer of a sum inside its site, so a share grows by this many bodies at a time.
+const SHARE_STEP: usize = 4;
+
+/// The failures in one round.
+#[derive(Default)]
+pub(super) struct FailureHistory {
+    /// The end of each node's avoidance, and the number of avoidances since its latest success.
+    avoidances: BTreeMap<Principal, (Duration, u32)>,
+    /// The times of the first and of the latest failure of each node since its latest success.
+    periods: BTreeMap<Principal, (Duration, Duration)>,
+    mismatch_counts: BTreeMap<Option<SiteId>, u32>,
+}
+
+impl FailureHistory {
+    /// Records `error` of a fold that began at `started_at`.
+    pub fn record_error(
+        &mut self,
+        error: FoldError,
+        registry: &NodeRegistry,
+        (started_at, now): (Duration, Duration),
+    ) {
+        match error {
+            FoldError::Holder(node) => {
+                self.extend_period(node, (started_at, now));
+                self.avoid_node(node, now);
+            }
+            // Either site may be wrong. If the other one is, it disagrees with its next partner too.
+            FoldError::Mismatch(first, second) => {
+                let counted = [first, second].map(|node| {
+                    let site = registry.get_site(node);
+                    let count = self.mismatch_counts.entry(site).or_default();
+                    *count += 1;
+                    (*count, site)
+                });
+                let (_, suspect) = counted[0].max(counted[1]);
+                let nodes = (registry.list_nodes()).filter(|(_, it)| Some(it.site) == suspect);
+                nodes.for_each(|(node, _)| self.avoid_node(node, now));
+            }
+            FoldError::BaseMissing | FoldError::NoMajority => {}
+        }
+    }
+
+    /// Records that `node` has not answered a fold that began at `started_at`.
+    pub fn extend_period(&mut self, node: Principal, (started_at, now): (Duration, Duration)) {
+        self.periods.entry(node).or_insert((started_at, now)).1 = now;
+    }
+
+    fn avoid_node(&mut self, node: Principal, now: Duration) {
+        let (end, count) = self.avoidances.entry(node).or_default();
+        *count += u32::from(*end <= now);
+        *end = now + AVOIDANCE.compute_delay(*count - 1);
+    }
+
+    pub fn record_success(&mut self, plan: &FoldPlan) {
+        for adder in plan.list_adders() {
+            self.avoidances.remove(&adder.node);
+            self.periods.remove(&adder.source.unwrap_or(adder.node));
+        }
+    }
+
+    /// Returns the end of the latest avoidance of `node`.
+    pub fn get_avoidance_end(&self, node: Principal) -> Duration {
+        (self.avoidances.get(&node)).map_or(Duration::ZERO, |&(end, _)| end)
+    }
+
+    pub fn list_unreadable_holders(&self) -> impl Iterator<Item = Principal> {
+        let periods = self.periods.iter();
+        periods.filter_map(|(&node, &(first, latest))| {
+            (latest - first >= NODE_LOST_TIMEOUT).then_some(node)
+        })
+    }
+}
+
+/// Assigns the bodies of one fold.
+pub(super) struct AdderSelection<'a> {
+    registry: &'a NodeRegistry,
+    /// The nodes that are up and not avoided, each with whether it is an upload target. The first wins a tie.
+    usable: Vec<(Principal, bool)>,
+    /// One further holder, for the bodies that have no usable one.
+    pub last_resort: Option<Principal>,
+    /// The number of bodies of each node, apart from those that it reads from a source and for those.
+    body_counts: BTreeMap<(Principal, bool), usize>,
+}
+
+impl<'a> AdderSelection<'a> {
+    /// `rotation` varies the ties between folds, so that an adder that blames its source is not chosen every time.
+    pub fn new(
+        (health, registry): (&ClusterHealth, &'a NodeRegistry),
+        is_avoided: impl Fn(Principal) -> bool,
+        rotation: usize,
+    ) -> Self {
+        let nodes = health.nodes.iter().map(|it| (it.node, it.is_upload_target));
+        let mut usable =
+            Vec::from_iter(nodes.filter(|&(node, _)| health.is_up(node) && !is_avoided(node)));
+        let first_index = rotation.checked_rem(usable.len()).unwrap_or(0);
+        usable.rotate_left(first_index);
+        Self {
+            registry,
+            usable,
+            last_resort: None,
+            body_counts: BTreeMap::new(),
+        }
+    }
+
+    /// Returns two adders at different sites for the body of `attempt`, if there are any.
+    pub fn select_adders(&mut self, attempt: &Attempt) -> Option<(Adder, Adder)> {
+        let holders = BTreeSet::from_iter(attempt.holders.iter().map(|holder| holder.node));
+        let usable = self.usable.iter().map(|&(node, _)| node);
+        let source = (usable.chain(self.last_resort)).find(|node| holders.contains(node))?;
+        let select_adder = |excluded_site: Option<SiteId>| {
+            let candidates = (self.usable.iter()).map(|&(node, is_target)| {
+                let needs_source = !holders.contains(&node);
+                let count = *self.body_counts.get(&(node, needs_source)).unwrap_or(&0);
+                let rank = (needs_source, !is_target, count / SHARE_STEP, count == 0);
+                (rank, node, needs_source.then_some(source))
+            });
+            // What the last resort sends as a source is checked, so it adds only if no other site can.
+            let last_resort = (self.last_resort.filter(|&node| node == source))
+                .map(|node| ((true, true, usize::MAX, true), node, None));
+            let (_, node, source) = (candidates.chain(last_resort))
+                .filter(|it| {
+                    (self.registry.get_site(it.1)).is_some_and(|it| Some(it) != excluded_site)
+                })
+                .min_by_key(|&(rank, ..)| rank)?;
+            Some(Adder { node, source })
+        };
+        let first = select_adder(None)?;
+        let second = select_adder(self.registry.get_site(first.node))?;
+        for Adder { node, source } in [first, second] {
+            *(self.body_counts.entry((node, source.is_some()))).or_default() += 1;
+        }
+        Some((first, second))
+    }
+}

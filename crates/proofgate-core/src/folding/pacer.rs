@@ -1,0 +1,75 @@
+//! Paces folds by their cost.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use super::Adder;
+use crate::timeouts::{AdaptiveTimeout, Timeouts};
+
+/// The bytes per second of a bank's link of 100 Mbit/s. A body waits for its fold no longer than for its upload at
+/// this rate, and no coordinator syncs more, however large a sum is.
+const SUM_RATE: f64 = 12.5e6;
+/// The bytes per second at which a healthy node reads bodies from another site.
+const SOURCE_RATE: f64 = 100e6;
+/// The longest pause after a slow fold, which may only have waited for the end of an outage.
+const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// The number of folds whose round trips overlap.
+const OVERLAP_COUNT: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct FoldPacer {
+    latest_start: Option<Duration>,
+    /// The durations of the latest two folds. One failure or handshake delays only one of them.
+    durations: [Duration; 2],
+}
+
+impl FoldPacer {
+    pub fn record_start(&mut self, now: Duration) {
+        self.latest_start = Some(now);
+    }
+
+    pub fn record_duration(&mut self, duration: Duration) {
+        self.durations = [self.durations[1], duration];
+    }
+
+    /// Returns the time at which the next fold of `sum_length` bytes is due. A pause as long as its work follows each.
+    pub fn compute_start_time(&self, sum_length: usize, timeouts: &Timeouts) -> Duration {
+        let latency = compute_latency(timeouts);
+        let work = self.estimate_duration(timeouts) - latency;
+        let interval = Duration::from_secs_f64(sum_length as f64 / SUM_RATE)
+            .max(work + work.min(MAX_PAUSE))
+            .max(latency / OVERLAP_COUNT);
+        (self.latest_start).map_or(Duration::ZERO, |start| start + interval)
+    }
+
+    /// Returns the usual duration of a fold. One that runs for longer competes for a resource, and no other starts.
+    pub fn estimate_duration(&self, timeouts: &Timeouts) -> Duration {
+        (self.durations[0].min(self.durations[1])).max(compute_latency(timeouts))
+    }
+
+    /// Returns the time after which a fold with `adders` is overdue.
+    pub fn compute_hedge_delay(
+        &self,
+        adders: impl Iterator<Item = Adder>,
+        sum_length: usize,
+        timeouts: &Timeouts,
+    ) -> Duration {
+        let (mut added_counts, mut moved_counts) = (BTreeMap::new(), BTreeMap::new());
+        for Adder { node, source } in adders {
+            *added_counts.entry(node).or_insert(0) += 1;
+            for end in source.into_iter().flat_map(|source| [source, node]) {
+                *moved_counts.entry(end).or_insert(0) += 1;
+            }
+        }
+        let [added_count, moved_count] =
+            [added_counts, moved_counts].map(|counts| counts.into_values().max().unwrap_or(0));
+        let reads = Duration::from_secs_f64((moved_count * sum_length) as f64 / SOURCE_RATE)
+            + compute_latency(timeouts) * u32::from(moved_count > 0);
+        let minimum = timeouts.compute_range_timeout(added_count, sum_length) + reads;
+        (self.estimate_duration(timeouts) * 3).clamp(minimum, minimum * AdaptiveTimeout::MAX_FACTOR)
+    }
+}
+
+/// The leader calls the coordinators, and those call the adders.
+fn compute_latency(timeouts: &Timeouts) -> Duration {
+    timeouts.round_trip * 2
+}

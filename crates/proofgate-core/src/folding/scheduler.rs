@@ -1,0 +1,456 @@
+//! Decides when verified bodies are folded into the durable sum, and seals the round.
+//!
+//! Folds form a pipeline: each builds on the previous one before that is durable, and they enter the log in order,
+//! each with its acceptances. No fold ends for taking long. One that is overdue leaves the pipeline and runs on beside
+//! its replacement, and the first to be durable is logged.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use super::{
+    FoldError, FoldOutcome, FoldPlan,
+    adders::{AdderSelection, FailureHistory},
+    pacer::FoldPacer,
+};
+use crate::{
+    Endorsed, NodeRegistry, Principal, SubmissionId,
+    closing::ClusterHealth,
+    decision::{AcceptanceQueue, Decisions},
+    state::{Attempt, AttemptStatus, CheckedFold, Phase, Round, RoundCommand},
+    timeouts::{Backoff, RETRY_DELAY, TICK_INTERVAL},
+};
+
+/// The most folds that are running or on their way into the log.
+const MAX_PIPELINE_LENGTH: usize = 8;
+/// The pause after a failure that no other adder can avoid.
+const RETRY_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, RETRY_DELAY.saturating_mul(16));
+
+/// The folds of one round, on the leader.
+#[derive(Default)]
+pub struct FoldScheduler {
+    /// The first builds on the log, and each further one on its predecessor.
+    pipeline: Vec<ScheduledFold>,
+    /// The oldest and the latest of the folds that are overdue, or that need a holder which seems unusable.
+    stragglers: Vec<ScheduledFold>,
+    next_id: u64,
+    pacer: FoldPacer,
+    failures: FailureHistory,
+    /// The number of failed folds since the latest success.
+    failure_count: u32,
+    retry_at: Duration,
+    last_resort_at: Duration,
+    /// Set when the durable sum is wrong or unavailable, so that the next fold starts from the bodies.
+    needs_recount: bool,
+    handled_audit_failure_count: usize,
+    /// The id of the seal's commit, while that is on its way.
+    seal_id: Option<u64>,
+    wake_at: Option<Duration>,
+}
+
+struct ScheduledFold {
+    id: u64,
+    /// The fold of the pipeline on which it builds.
+    parent_id: Option<u64>,
+    /// Whether it adds the bodies of the checked fold again.
+    is_recount: bool,
+    plan: Arc<FoldPlan>,
+    /// The acceptances of the pending submissions that it adds.
+    decisions: Decisions,
+    started_at: Duration,
+    /// The nodes that it has been waiting for.
+    late_nodes: BTreeSet<Principal>,
+    stored: Option<Arc<Endorsed<CheckedFold>>>,
+    is_committing: bool,
+}
+
+/// What the leader knows besides the round.
+#[derive(Clone, Copy)]
+pub struct FoldInputs<'a> {
+    /// The nodes' health.
+    pub health: &'a ClusterHealth,
+    /// The nodes' sites.
+    pub registry: &'a NodeRegistry,
+    /// The submissions that wait for a fold.
+    pub queue: &'a AcceptanceQueue,
+    /// The number of failed audits in this round, if the sealed sum is the one that failed last.
+    pub audit_failure_count: Option<usize>,
+}
+
+/// What the leader starts after a step, in order. Each has an id for its events.
+#[derive(Clone, Debug)]
+pub enum FoldAction {
+    /// Asks the coordinators for this fold, for as long as [`FoldScheduler::is_running`] holds.
+    Start(u64, Arc<FoldPlan>),
+    /// Commits these commands as one entry.
+    Commit(u64, Vec<RoundCommand>),
+}
+
+/// The progress of a [`FoldAction`].
+#[derive(Clone, Debug)]
+pub enum FoldEvent {
+    /// The coordinators have replied.
+    Replied(FoldOutcome),
+    /// The entry has been applied.
+    Committed,
+    /// The commit has failed. The entry may still commit later.
+    CommitFailed,
+}
+
+impl FoldScheduler {
+    /// Returns a value that changes whenever a change of `round` may need a step.
+    pub fn get_trigger(round: &Round, queue: &AcceptanceQueue) -> impl PartialEq + use<> {
+        let foldable_count = list_foldable(round, queue).count();
+        (
+            (round.phase, round.clock.get_remaining_ms()),
+            (foldable_count, is_verified(round, foldable_count)),
+            (round.ledger.get_accepted_count(), round.fold),
+        )
+    }
+
+    /// Returns the time of the next step, unless an event or a change of the trigger comes first.
+    pub fn get_wake_time(&self) -> Option<Duration> {
+        self.wake_at
+    }
+
+    /// Returns whether the outcome of the fold with `id` is still needed.
+    pub fn is_running(&self, id: u64) -> bool {
+        (self.pipeline.iter().chain(&self.stragglers)).any(|it| it.id == id && it.stored.is_none())
+    }
+
+    /// Lists the holders that have kept failing for so long that their banks should upload again.
+    pub fn list_unreadable_holders(&self) -> impl Iterator<Item = Principal> {
+        self.failures.list_unreadable_holders()
+    }
+
+    /// Records `event`, if there is one, and returns the next actions.
+    pub fn step(
+        &mut self,
+        round: &Round,
+        inputs: FoldInputs<'_>,
+        event: Option<(u64, FoldEvent)>,
+        now: Duration,
+    ) -> Vec<FoldAction> {
+        // An audit that fails during a recount has seen the sum that is being replaced.
+        let failure_count = inputs.audit_failure_count.unwrap_or(0);
+        if failure_count > self.handled_audit_failure_count {
+            self.handled_audit_failure_count = failure_count;
+            self.needs_recount |= self.pipeline.is_empty() && self.seal_id.is_none();
+        }
+        if let Some((id, event)) = event {
+            self.record_event((id, event), inputs.registry, now);
+        }
+        if let Some(event) = self.detect_silent_nodes(inputs.health) {
+            self.record_event(event, inputs.registry, now);
+        }
+        self.drop_obsolete_folds(round, inputs.queue);
+        let mut actions = self.list_commits(round);
+        // A node falls silent without an event.
+        self.wake_at = (!self.pipeline.is_empty()).then_some(now + TICK_INTERVAL);
+        actions.extend(self.start_fold(round, inputs, now));
+        actions
+    }
+
+    /// Returns the event that makes the first fold with a node that is down overdue, whatever its hedge delay.
+    fn detect_silent_nodes(&self, health: &ClusterHealth) -> Option<(u64, FoldEvent)> {
+        let mut running = self.pipeline.iter().filter(|fold| fold.stored.is_none());
+        running.find_map(|fold| {
+            let nodes = fold.plan.collect_nodes().into_iter();
+            let errors =
+                Vec::from_iter(nodes.filter(|&it| !health.is_up(it)).map(FoldError::Holder));
+            (!errors.is_empty())
+                .then_some((fold.id, FoldEvent::Replied(FoldOutcome::Overdue(errors))))
+        })
+    }
+
+    fn record_event(
+        &mut self,
+        (id, event): (u64, FoldEvent),
+        registry: &NodeRegistry,
+        now: Duration,
+    ) {
+        self.seal_id.take_if(|seal_id| *seal_id == id);
+        let mut folds = self.pipeline.iter_mut().chain(&mut self.stragglers);
+        let Some(fold) = folds.find(|fold| fold.id == id) else {
+            return;
+        };
+        let period = (fold.started_at, now);
+        match event {
+            FoldEvent::CommitFailed => fold.is_committing = false,
+            FoldEvent::Committed => self.pipeline.retain(|fold| fold.id != id),
+            FoldEvent::Replied(FoldOutcome::Stored(stored)) => {
+                fold.stored = Some(stored);
+                self.pacer.record_duration(now - fold.started_at);
+                self.failures.record_success(&fold.plan);
+                (self.failure_count, self.needs_recount) = (0, false);
+                self.promote_straggler(id);
+            }
+            FoldEvent::Replied(FoldOutcome::Overdue(errors)) => {
+                for error in errors {
+                    match error {
+                        // The avoidance of a node ends even if this fold waits for it forever.
+                        FoldError::Holder(node) if !fold.late_nodes.insert(node) => {
+                            self.failures.extend_period(node, period)
+                        }
+                        _ => self.failures.record_error(error, registry, period),
+                    }
+                }
+                if let Some(index) = self.pipeline.iter().position(|fold| fold.id == id) {
+                    let overdue = self.pipeline.drain(index..).next();
+                    overdue.into_iter().for_each(|it| self.add_straggler(it));
+                }
+            }
+            FoldEvent::Replied(FoldOutcome::Failed(errors)) => {
+                for error in errors {
+                    self.failures.record_error(error, registry, period);
+                    self.needs_recount |= error == FoldError::BaseMissing;
+                    if matches!(error, FoldError::BaseMissing | FoldError::NoMajority) {
+                        self.retry_at = now + RETRY_BACKOFF.compute_delay(self.failure_count);
+                    }
+                }
+                self.failure_count += 1;
+                self.pipeline.retain(|fold| fold.id != id);
+                self.stragglers.retain(|fold| fold.id != id);
+            }
+        }
+    }
+
+    /// The oldest straggler is never replaced, so one fold completes even if every node is slow.
+    fn add_straggler(&mut self, fold: ScheduledFold) {
+        self.stragglers.truncate(1);
+        self.stragglers.push(fold);
+    }
+
+    /// Puts the straggler with `id`, which is durable, in the place of the folds that were to replace it.
+    fn promote_straggler(&mut self, id: u64) {
+        let Some(fold) = self.stragglers.extract_if(.., |it| it.id == id).next() else {
+            return;
+        };
+        let parent_index = (self.pipeline.iter()).position(|it| Some(it.id) == fold.parent_id);
+        let index = parent_index.map_or(0, |index| index + 1);
+        if (self.pipeline.get(index)).is_none_or(|it| it.stored.is_none()) {
+            self.pipeline.truncate(index);
+            self.pipeline.push(fold);
+        }
+    }
+
+    /// Drops the folds that the log has, and those that it can no longer take.
+    fn drop_obsolete_folds(&mut self, round: &Round, queue: &AcceptanceQueue) {
+        let is_waiting = |&id: &SubmissionId| {
+            let attempt = round.ledger.find_attempt(id);
+            queue.contains(id) && attempt.is_some_and(|it| it.status == AttemptStatus::Pending)
+        };
+        let (checked_count, mut kept_ids) = (round.count_checked(), Vec::new());
+        let mut is_needed = |fold: &ScheduledFold| {
+            let has_base = fold.is_recount
+                || fold.plan.count_base_participants() == checked_count
+                || fold.parent_id.is_some_and(|id| kept_ids.contains(&id));
+            let is_logged = fold.stored.is_some() && fold.stored == round.checked_fold;
+            let is_acceptable = fold.plan.find_unaccepted(round).is_some_and(|pending| {
+                pending.len() >= fold.decisions.submissions.len() && pending.iter().all(is_waiting)
+            });
+            let is_needed = round.certificate.is_none() && has_base && is_acceptable && !is_logged;
+            kept_ids.extend(is_needed.then_some(fold.id));
+            is_needed
+        };
+        self.pipeline.retain(&mut is_needed);
+        self.stragglers.retain(is_needed);
+    }
+
+    /// Lists the commits of the durable folds at the front of the pipeline, or else that of the seal.
+    fn list_commits(&mut self, round: &Round) -> Vec<FoldAction> {
+        let mut actions = Vec::new();
+        for fold in &mut self.pipeline {
+            let Some(stored) = fold.stored.clone() else {
+                break;
+            };
+            if !std::mem::replace(&mut fold.is_committing, true) {
+                let accept =
+                    (!fold.decisions.submissions.is_empty()).then(|| RoundCommand::Accept {
+                        decisions: fold.decisions.clone(),
+                        fold: stored.statement.fold,
+                    });
+                let commands = accept.into_iter().chain([RoundCommand::CheckFold(stored)]);
+                actions.push(FoldAction::Commit(fold.id, commands.collect()));
+            }
+        }
+        let is_due = round.is_ready_to_seal() || round.phase == Phase::Sealed;
+        if let Some(fold) = round.fold.filter(|_| is_due && self.seal_id.is_none())
+            && fold.participant_count == round.ledger.get_accepted_count()
+            && round.masked_sum != Some(fold.masked_sum)
+            && (round.phase != Phase::Sealed || round.count_checked() == fold.participant_count)
+        {
+            let seal = RoundCommand::Seal {
+                participant_count: fold.participant_count,
+                masked_sum: fold.masked_sum,
+            };
+            let id = self.allocate_id();
+            self.seal_id = Some(id);
+            actions.push(FoldAction::Commit(id, vec![seal]));
+        }
+        actions
+    }
+
+    fn allocate_id(&mut self) -> u64 {
+        self.next_id += 1;
+        self.next_id
+    }
+
+    fn start_fold(
+        &mut self,
+        round: &Round,
+        inputs: FoldInputs<'_>,
+        now: Duration,
+    ) -> Option<FoldAction> {
+        let previous = self.pipeline.last().map(|fold| fold.plan.clone());
+        let base_count = previous.as_ref().map(|plan| plan.count_participants());
+        let base_count = base_count.unwrap_or(round.count_checked());
+        let pending = previous.as_ref().and_then(|it| it.find_unaccepted(round));
+        let pending = pending.unwrap_or_default();
+        let mut bodies = Vec::from_iter(list_foldable(round, inputs.queue));
+        let is_final = is_verified(round, bodies.len()) || round.phase == Phase::Sealed;
+        let planned_banks = BTreeSet::from_iter(pending.iter().map(|id| id.bank));
+        bodies.retain(|attempt| !planned_banks.contains(&attempt.id.bank));
+        let needs_recount = self.needs_recount && previous.is_none();
+        let has_unchecked = base_count < round.ledger.get_accepted_count();
+        if round.certificate.is_some() || (bodies.is_empty() && !has_unchecked && !needs_recount) {
+            return None;
+        }
+        let start_at = self.compute_start_time(round, inputs.health, is_final, now)?;
+        if now < start_at {
+            self.wake_at = Some(start_at.min(now + TICK_INTERVAL));
+            return None;
+        }
+        // An avoidance ends, and a node returns, without an event.
+        self.wake_at = Some(now + TICK_INTERVAL);
+        let plan = |base_count, last_resort| {
+            let base = (base_count, pending);
+            self.plan_fold(round, inputs, base, (&bodies, last_resort), now)
+        };
+        // Without the bodies, only the previous sum is left, and its coordinators may return.
+        let recount = needs_recount.then(|| plan(0, None)).flatten();
+        let regular = recount.or_else(|| plan(base_count, None));
+        let is_regular = regular.is_some();
+        let fold = regular.or_else(|| {
+            let holder = self.select_last_resort(round, &bodies, now)?;
+            plan(base_count, Some(holder))
+        })?;
+        let action = FoldAction::Start(self.allocate_id(), fold.plan.clone());
+        if is_regular {
+            self.pacer.record_start(now);
+            self.pipeline.push(fold);
+        } else {
+            self.last_resort_at = now + TICK_INTERVAL;
+            self.add_straggler(fold);
+        }
+        Some(action)
+    }
+
+    /// Returns when the next fold may start, or `None` if an earlier one must end first.
+    fn compute_start_time(
+        &self,
+        round: &Round,
+        health: &ClusterHealth,
+        is_final: bool,
+        now: Duration,
+    ) -> Option<Duration> {
+        let usual_duration = self.pacer.estimate_duration(&health.timeouts);
+        let is_late =
+            |it: &ScheduledFold| it.stored.is_none() && now >= it.started_at + usual_duration;
+        if self.pipeline.len() >= MAX_PIPELINE_LENGTH {
+            None
+        } else if is_final || (self.pipeline.is_empty() && self.failure_count > 0) {
+            Some(self.retry_at)
+        } else if self.pipeline.iter().any(is_late) {
+            None
+        } else {
+            let due_at = (self.pacer).compute_start_time(get_sum_length(round), &health.timeouts);
+            Some(due_at.max(self.retry_at))
+        }
+    }
+
+    /// Returns a holder to try while the folds are idle, since the coordinators may reach one whose heartbeats do not
+    /// reach the leader. One is tried at a time, so that a lost one blocks only its own bodies.
+    fn select_last_resort(
+        &self,
+        round: &Round,
+        bodies: &[&Attempt],
+        now: Duration,
+    ) -> Option<Principal> {
+        let is_idle = self.pipeline.is_empty()
+            && now >= self.last_resort_at
+            && (self.stragglers.iter()).all(|fold| !fold.late_nodes.is_empty());
+        let is_awaited = |node| {
+            now < self.failures.get_avoidance_end(node)
+                && (self.stragglers.iter()).any(|fold| fold.late_nodes.contains(&node))
+        };
+        let unchecked = round.ledger.list_accepted(round.count_checked() as usize);
+        (unchecked.chain(bodies.iter().copied()))
+            .flat_map(|attempt| attempt.holders.iter().map(|holder| holder.node))
+            .filter(|&node| is_idle && !is_awaited(node))
+            .min_by_key(|&node| self.failures.get_avoidance_end(node))
+    }
+
+    /// Plans the fold of those `bodies` that two sites can add. Its base has `base_count` submissions, and ends with `pending`.
+    fn plan_fold(
+        &self,
+        round: &Round,
+        inputs: FoldInputs<'_>,
+        (base_count, pending): (u32, &[SubmissionId]),
+        (bodies, last_resort): (&[&Attempt], Option<Principal>),
+        now: Duration,
+    ) -> Option<ScheduledFold> {
+        let is_avoided = |node| now < self.failures.get_avoidance_end(node);
+        let nodes = (inputs.health, inputs.registry);
+        let mut selection = AdderSelection::new(nodes, is_avoided, self.next_id as usize);
+        selection.last_resort = last_resort;
+        // A fold holds a prefix of the acceptances, so it needs all that its base lacks.
+        let mut adders = (round.ledger.list_accepted(base_count as usize))
+            .map(|attempt| selection.select_adders(attempt))
+            .collect::<Option<Vec<_>>>()?;
+        let candidates: BTreeMap<_, _> = (bodies.iter())
+            .filter_map(|attempt| Some((attempt.id, selection.select_adders(attempt)?)))
+            .collect();
+        let decisions = inputs.queue.create_decisions(candidates.keys().copied());
+        adders.extend(decisions.submissions.iter().map(|id| candidates[id]));
+        let mut plan = FoldPlan {
+            accepted_count: round.ledger.get_accepted_count(),
+            pending: [pending, &decisions.submissions].concat(),
+            adders,
+            hedge_delay: Duration::ZERO,
+        };
+        let (sum_length, timeouts) = (get_sum_length(round), &inputs.health.timeouts);
+        plan.hedge_delay =
+            (self.pacer).compute_hedge_delay(plan.list_adders(), sum_length, timeouts);
+        (!plan.adders.is_empty()).then(|| ScheduledFold {
+            id: self.next_id + 1,
+            parent_id: self.pipeline.last().map(|fold| fold.id),
+            is_recount: base_count < round.count_checked(),
+            plan: plan.into(),
+            decisions,
+            started_at: now,
+            late_nodes: BTreeSet::new(),
+            stored: None,
+            is_committing: false,
+        })
+    }
+}
+
+fn get_sum_length(round: &Round) -> usize {
+    round.to_context().parameters.get_masked_update_len()
+}
+
+/// Lists the submissions of `queue` that a fold can add to `round`.
+fn list_foldable<'a>(
+    round: &'a Round,
+    queue: &'a AcceptanceQueue,
+) -> impl Iterator<Item = &'a Attempt> {
+    (queue.list_pending(round)).filter(|attempt| !attempt.holders.is_empty())
+}
+
+/// Returns whether `round` is closed, and each of its pending submissions waits only for a fold.
+fn is_verified(round: &Round, foldable_count: usize) -> bool {
+    round.phase == Phase::Closed && foldable_count == round.ledger.get_pending_count() as usize
+}

@@ -1,0 +1,79 @@
+//! The fold that a majority has checked. Only it can be the base of another fold, and back a receipt.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Fold, Round};
+use crate::{Digest, Endorsed, Statement, SubmissionId};
+
+/// A coordinator's statement that it has synced the sum of a sequence of submissions. It has derived their weights
+/// itself, and has had each part of the sum from two sites or from an earlier such fold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckedFold {
+    /// The digest of the round's announcement.
+    pub announcement: Digest,
+    /// The result of [`Self::hash_submissions`].
+    pub submissions: Digest,
+    /// The length of the sequence, and its sum.
+    pub fold: Fold,
+}
+
+impl Statement for CheckedFold {
+    const DOMAIN: &'static str = "proofgate/fold/v1";
+}
+
+impl CheckedFold {
+    /// Returns the digest of a sequence of submissions.
+    pub fn hash_submissions(submissions: &[SubmissionId]) -> Digest {
+        let mut bytes = Vec::with_capacity(size_of_val(submissions));
+        for id in submissions {
+            bytes.extend(id.bank.0.to_le_bytes());
+            bytes.extend(id.digest.0);
+        }
+        Digest::compute(&bytes)
+    }
+}
+
+impl Round {
+    /// Returns the latest fold that a majority has checked.
+    pub fn get_checked_fold(&self) -> Option<CheckedFold> {
+        self.checked_fold.as_ref().map(|signed| signed.statement)
+    }
+
+    /// Returns the number of acceptances in that fold.
+    pub fn count_checked(&self) -> u32 {
+        (self.get_checked_fold()).map_or(0, |checked| checked.fold.participant_count)
+    }
+
+    /// Returns whether a coordinator whose disk holds `synced` may sign the batch at `index`. Once a majority has
+    /// signed the end of the round, no receipt needs a sum.
+    pub fn may_sign_batch(&self, index: u32, synced: Option<CheckedFold>) -> bool {
+        let batches = self
+            .ledger
+            .batches
+            .iter()
+            .take((index as usize).saturating_add(1));
+        let required_count: usize = batches.map(|batch| batch.leaves.len()).sum();
+        (self.certificate.as_ref()).is_some_and(|it| self.is_endorsed(it))
+            || (synced == self.get_checked_fold()
+                && required_count <= self.count_checked() as usize)
+    }
+
+    /// Returns whether a majority has signed `signed`, and it sums the first acceptances of this round.
+    pub(super) fn verify_fold(&self, signed: &Endorsed<CheckedFold>) -> bool {
+        let statement = &signed.statement;
+        let accepted = (self.ledger.accepted).get(..statement.fold.participant_count as usize);
+        statement.announcement == self.announcement.statement.compute_digest()
+            && accepted.map(CheckedFold::hash_submissions) == Some(statement.submissions)
+            && signed.verify(&self.committee).is_ok()
+    }
+
+    pub(super) fn record_checked_fold(&mut self, signed: Arc<Endorsed<CheckedFold>>) {
+        let fold = signed.statement.fold;
+        if fold.participant_count >= self.count_checked() && self.verify_fold(&signed) {
+            self.record_fold(fold);
+            self.checked_fold = Some(signed);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! What keeps one site from getting receipts for a false sum, as the leader or as a coordinator.
+
+use std::sync::Arc;
+
+use proofgate_core::{folding::*, state::*, *};
+
+use crate::{
+    assert_matches,
+    closing::start_cluster,
+    folding::Scenario,
+    support::{folds::*, *},
+};
+
+type Alteration<'a> = &'a dyn Fn(&mut FoldPlan);
+
+#[test]
+fn plan_is_refused_unless_two_sites_add_each_body_of_a_sequence_that_extends_the_log() {
+    let mut scenario = Scenario::start();
+    scenario.verify_body(2, [1, 2]);
+    let honest = scenario.start_fold().plan;
+    let unregistered = get_ingest(99);
+    let cases: [(Alteration<'_>, _); 7] = [
+        (
+            &|it| it.adders[2].1 = it.adders[2].0,
+            PlanError::SingleSite(BankId(2)),
+        ),
+        (
+            &|it| it.adders[0].1.node = unregistered,
+            PlanError::SingleSite(BankId(0)),
+        ),
+        (&|it| it.adders.clear(), PlanError::InvalidCounts),
+        (&|it| it.adders.push(it.adders[0]), PlanError::InvalidCounts),
+        (&|it| it.accepted_count += 1, PlanError::InvalidCounts),
+        (
+            &|it| it.pending.push(it.pending[0]),
+            PlanError::RepeatedBank,
+        ),
+        (
+            &|it| {
+                (it.pending[0].digest, it.adders[2].0.source) =
+                    (Digest([1; 32]), Some(unregistered))
+            },
+            PlanError::MissingCommitment(BankId(2)),
+        ),
+    ];
+    for (alter, expected) in cases {
+        let mut plan = FoldPlan::clone(&honest);
+        alter(&mut plan);
+        assert_eq!(
+            derive_work(&scenario.cluster.state, &plan).err(),
+            Some(expected)
+        );
+    }
+}
+
+#[test]
+fn receipts_need_a_synced_fold_that_a_majority_has_signed_for_these_acceptances() {
+    let mut scenario = Scenario::start();
+    let plan = scenario.start_fold().plan;
+    let cluster = &mut scenario.cluster;
+    let checked = describe_fold(&cluster.state, &plan, create_blob(&"sum"));
+    let sign = |checked| match store_fold(cluster.get_round(), checked) {
+        FoldOutcome::Stored(signed) => Endorsed::clone(&signed),
+        outcome => panic!("{outcome:?}"),
+    };
+    let (valid, other) = (sign(checked), Digest([1; 32]));
+    let (mut minority, mut altered) = (valid.clone(), valid.clone());
+    minority.signatures.pop_last();
+    altered.statement.fold.masked_sum = create_blob(&"false");
+    let (mut other_set, mut other_round) = (checked, checked);
+    (other_set.submissions, other_round.announcement) = (other, other);
+    let forged = [minority, altered, sign(other_set), sign(other_round)];
+    // An unsigned fold, as release 0.4 logs it, is no evidence either.
+    cluster.apply_to_round(RoundCommand::Fold(checked.fold));
+    for signed in forged {
+        let synced = Some(signed.statement);
+        cluster.apply_to_round(RoundCommand::CheckFold(signed.into()));
+        assert!(!cluster.get_round().may_sign_batch(0, synced));
+    }
+    cluster.apply_to_round(RoundCommand::CheckFold(valid.into()));
+    cluster.accept_banks(2..3);
+    let may_sign = |synced| [0, 1, 2].map(|it| cluster.get_round().may_sign_batch(it, synced));
+    assert_eq!(may_sign(Some(checked)), [true, true, false]);
+    assert_eq!(may_sign(None), [false; 3]);
+}
+
+#[test]
+fn one_coordinator_can_neither_fail_a_fold_nor_choose_the_blame() {
+    let committee = Arc::new(
+        create_consortium(4)
+            .to_chain()
+            .unwrap()
+            .get_latest()
+            .clone(),
+    );
+    let announcement = start_cluster(20_000)
+        .get_round()
+        .announcement
+        .statement
+        .compute_digest();
+    let describe = |name: &str| CheckedFold {
+        announcement,
+        submissions: Digest::default(),
+        fold: Fold {
+            participant_count: 1,
+            masked_sum: create_blob(&name),
+        },
+    };
+    let [victim, culprit] = [1, 2].map(get_ingest);
+    let report_late = |node| FoldReply::Running {
+        late_nodes: vec![node; 3],
+    };
+    let lies = [
+        FoldReply::Failed(FoldError::Holder(victim)),
+        report_late(victim),
+        sign_fold(CoordinatorId(1), describe("false")),
+        sign_fold(CoordinatorId(2), describe("sum")),
+    ];
+    for lie in lies {
+        let mut tally = FoldTally::new(committee.clone());
+        let mut record = |id, reply| tally.record_reply(CoordinatorId(id), Some(reply));
+        assert_eq!(record(1, lie), None);
+        record(2, report_late(culprit));
+        let expected = FoldOutcome::Overdue(vec![FoldError::Holder(culprit)]);
+        assert_eq!(record(3, report_late(culprit)), Some(expected));
+        let outcomes =
+            [2, 3, 4].map(|id| record(id, sign_fold(CoordinatorId(id), describe("sum"))));
+        assert_matches!(&outcomes, [_, None, Some(FoldOutcome::Stored(_))]);
+    }
+}

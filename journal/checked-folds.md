@@ -1,0 +1,61 @@
+# Checking each fold at two sites
+
+## Problem
+
+In 0.4 one holder added each body, and the coordinators believed it. A false share was found by the audit, after the receipts and after the masks were released, and was repaired by a recount from the bodies
+on disk. Bodies are now only in memory, so a false share followed by a power loss at the other holder would void every receipt of the round.
+
+The leader had more power still. It named the base and the weights in its request, and a signer signed the receipts of any logged acceptance, whether or not a sum existed.
+
+## Options
+
+Only the last was built. The counts are for four sites whose bodies are shared in a ring, and are derived, not measured.
+
+| Option | Sums between sites per fold | Why not |
+|---|--:|---|
+| 0.4: one adder, and a reduce-scatter over all nodes | Up to 19 | No check, and two hops between sites |
+| A linear fingerprint from the other holder, with a challenge after the shares are fixed | 9 to 12 | A further round trip in every receipt |
+| The same with a secret challenge for each coordinator and adding site, sent at once | 9 to 12 | The checker must add its bodies anyway, and then project that sum once for each challenge. It is new cryptography, whose secrecy depends on who may see which challenge |
+| **Both holders add the same bodies, and hashes are compared** | 8 | Every body is added twice, 0.6 ms more at 2,000,000 parameters. The cost grows with the pairs of sites: 12 sums if all six pairs share bodies |
+
+The first guess was that the fingerprint would save bytes. It does not: with hashes, half of the coordinators get each pair's sum from their own site.
+
+For a body with one holder left, three ways were considered. The bank's resend needs the bank. A copy into another node's store needs memory, a report in the log and a second protocol. The coordinators could each read the body,
+which triples the bytes. So a node of another site reads it, checks its hash, adds it and drops it.
+
+## The argument
+
+**Assumption.** At most one site lies, with all of its nodes and keys, as leader or not, and colludes with any banks. No site has two members of the committee. BLAKE3 and SHA-256 resist collisions.
+
+For a sequence of submissions `S` in the round with announcement `a`, let `F(a, S)` be the blob that the weights of `S` and the masked updates named by the headers of `S` determine. A submission's id is the digest of its
+header, which covers the digest of its commitment, which ends with the digest of the masked update. So `F` depends on no node's word.
+
+**1. An honest adder returns the true range.** It stores a body only if that matches the header. For a body from a source it compares the hash with the digest in the request. An honest coordinator takes that digest from a commitment
+that matches the header (`find_update_digest`). A reducer's cache is keyed by the whole request, so a lying coordinator's request cannot change an honest one's answer.
+
+**2. An honest coordinator takes only true ranges.** `FoldPlan::derive_work` groups the bodies by the sites that its own registry gives their two adders, and refuses a body with one site. Both jobs of a pair have the same bodies
+and weights by construction, and a job has only nodes of one site, so its reducer is of that site too. TLS authenticates each callee, whatever address the leader supplies. One of the two sites is honest, so bytes with the other's hash are true,
+whichever of them sent the bytes.
+
+**3. An honest coordinator signs `CheckedFold(a, hash(S), blob)` only for `blob = F(a, S)`.** By induction on the length of `S`. The base is looked up by the digest of a prefix of `S`, among the folds that this process has computed, and those
+that a majority has signed. A majority has two members at least, so one is honest. The weights and their corrections follow from `S` and from the classes that the announcement fixes. The leader names neither a blob nor a weight.
+
+**4. The state holds only true checked folds of its own acceptances.** `CheckFold` takes effect only with a majority's signatures, this round's announcement, and the digest of the first acceptances in this replica's ledger. A snapshot passes the same
+check. So a leader that forks the log cannot pair one branch's acceptances with another's sum.
+
+**5. A receipt has a true sum on an honest disk.** A coordinator signs a batch only if `Round::may_sign_batch` holds in the state that it signs: the state's checked fold covers the batch, and it is the fold that this process has synced. A receipt needs a majority.
+With four coordinators, at least two honest ones have thus synced a true sum with the update. The exception is a round whose certificate a majority has signed, where a receipt promises nothing further.
+
+**6. That sum stays.** A coordinator deletes a fold with fewer participants only after it has synced a later checked one, and never deletes as abandoned the checked fold of its state or the synced one. A blob that another listed fold shares is kept, since a colluding bank could upload
+a body that equals the true sum.
+
+**What a liar can still do.** As the leader it can stall the round or have it aborted, as before. It can also name a false sum in `Seal`, which fails the audit; the true one stays on the disks. As an adder it costs two failed folds,
+and a further one whenever its avoidance ends. Two lying sites can agree on a false sum, and then only the audit and the recount remain.
+
+**Liveness with a site lost.** Three coordinators give two further sites, and each has the ingest role. A body needs one holder that answers, and the signatures in the log let a coordinator adopt a base from a single peer.
+Asking two peers to confirm the base would have needed no new command, but would stall a round after one site is lost and another coordinator has lost its disk.
+
+## Not done
+
+Receipts could be signed together with the fold, which saves the acceptance's commit and a round trip. But a signer signs one chain of batches. If a minority has signed a batch and its body is then lost, the next leader
+needs a second consensus to replace it.
