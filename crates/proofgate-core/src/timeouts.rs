@@ -42,6 +42,8 @@ pub const HANDOVER_DELAY: Duration = Duration::from_millis(400);
 pub const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(5);
 /// A holder whose copies are behind by this much is slow, unless most are.
 pub const SLOW_COPY_DELAY: Duration = Duration::from_millis(400);
+/// A measurement of a node's transfers counts for this long. While bodies are due, it is repeated before then.
+pub const PARTNER_DELAY_WINDOW: Duration = Duration::from_secs(30);
 /// A coordinator's disk is slow if both syncs of its latest write to the log took this long.
 pub const SLOW_SYNC_DURATION: Duration = Duration::from_millis(400);
 /// It is also slow while one write has lasted for this long.
@@ -156,6 +158,19 @@ impl Timeouts {
         };
         timeouts.assert_relations();
         timeouts
+    }
+
+    /// Sets the timeout of a commit, within the range that a leader can measure.
+    pub fn with_commit_timeout(self, commit: Duration) -> Self {
+        let commit = commit.clamp(COMMIT_TIMEOUT, COMMIT_TIMEOUT * AdaptiveTimeout::MAX_FACTOR);
+        Self { commit, ..self }
+    }
+
+    /// Returns the wait of an upload for its admission, and for its batch. That outlasts a commit that a failed leader
+    /// has left unanswered and its repetition, so a new leader makes no bank upload again.
+    pub fn compute_leader_change_timeout(&self) -> Duration {
+        // The wait for a leader takes one lease, which is below a third of the commit timeout.
+        self.commit * 5 / 3
     }
 
     /// Returns the least round trip whose `max_tick` is well above `commit_duration`, so that round time runs on

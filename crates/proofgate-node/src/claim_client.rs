@@ -75,10 +75,7 @@ impl ClaimClient {
             let (node, round_trip) = (holder.principal, self.node.client.get_round_trip(holder));
             let late_at = late_at.get(&CoordinatorId(node.id));
             (
-                received
-                    .view
-                    .find_live_ingest(node)
-                    .is_none_or(|it| it.is_slow),
+                !received.view.get_capabilities(node).serving.is_healthy(),
                 late_at.is_some_and(|time| time.elapsed() < NODE_DOWN_TIMEOUT),
                 get_site(node) != get_site(self.node.principal),
                 round_trip.as_millis() / DISTANCE_STEP.as_millis(),

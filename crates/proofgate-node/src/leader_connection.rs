@@ -21,9 +21,9 @@ use proofgate_core::{
     retention::Retentions,
     state::Exclusions,
     timeouts::{
-        HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL,
-        QUIET_POLL_INTERVAL, RETRY_DELAY, ROUND_TRIP_WINDOW, RoundTripFilter,
-        SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY, STALL_ALARM_TIMEOUT, STATE_LAG_TIMEOUT, Timeouts,
+        HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL, QUIET_POLL_INTERVAL,
+        RETRY_DELAY, ROUND_TRIP_WINDOW, RoundTripFilter, SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY,
+        STALL_ALARM_TIMEOUT, STATE_LAG_TIMEOUT, Timeouts,
     },
 };
 use proofgate_proto::get_endpoint;
@@ -77,7 +77,7 @@ impl ReceivedView {
 
     pub fn is_fresh(&self) -> bool {
         self.received_at
-            .is_some_and(|instant| instant.elapsed() < HEARTBEAT_TIMEOUT)
+            .is_some_and(|instant| instant.elapsed() < self.view.get_heartbeat_timeout())
     }
 }
 
@@ -255,8 +255,9 @@ impl LeaderConnection {
     pub async fn wait_until_cut_off(&self) {
         let start = Instant::now();
         loop {
-            let received_at = self.get_state().received_at;
-            sleep_until(received_at.unwrap_or(start) + NODE_LOST_TIMEOUT).await;
+            let state = self.get_state();
+            let (received_at, allowance) = (state.received_at, state.view.get_silence_allowance());
+            sleep_until(received_at.unwrap_or(start) + NODE_LOST_TIMEOUT + allowance).await;
             if self.get_state().received_at == received_at {
                 return;
             }
@@ -351,9 +352,10 @@ impl LeaderConnection {
         heartbeat: &Heartbeat,
     ) -> Result<(Endpoint, HeartbeatResponse, Duration), Status> {
         let last_error = Mutex::new(Status::unavailable("no coordinator answered"));
+        let call_timeout = self.get_state().view.get_heartbeat_timeout();
         let call = async |endpoint: Endpoint| {
             let (client, start) = (&self.node.client, Instant::now());
-            let result = client.call(&endpoint, heartbeat.clone(), HEARTBEAT_TIMEOUT);
+            let result = client.call(&endpoint, heartbeat.clone(), call_timeout);
             let response = result.await.map_err(|status| *last_error.lock() = status)?;
             Ok::<_, ()>((endpoint, response, start.elapsed()))
         };
@@ -386,7 +388,7 @@ impl LeaderConnection {
         tokio::select! {
             answer = call_known_leader => Ok(answer),
             answer = search => Ok(answer),
-            () = sleep(HEARTBEAT_TIMEOUT) => Err(last_error.lock().clone()),
+            () = sleep(call_timeout) => Err(last_error.lock().clone()),
         }
     }
 
@@ -448,7 +450,7 @@ impl LeaderConnection {
         let own = self.node.principal;
         for (flag, value) in [
             (&self.is_slow, view.is_slow_minority(own)),
-            (&self.is_left_out, view.to_placement().is_slow(own)),
+            (&self.is_left_out, view.placement.ejected.contains(&own)),
         ] {
             flag.send_if_modified(|known| std::mem::replace(known, value) != value);
         }

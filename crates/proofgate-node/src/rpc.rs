@@ -146,12 +146,10 @@ pub struct IngestLoad {
     pub is_disk_failing: bool,
     /// Whether its disk has stalled recently.
     pub is_disk_slow: bool,
-    /// The milliseconds by which each node that it copies to has recently been behind it.
+    /// The milliseconds by which each node that it copies to would be late with a body.
     pub copy_delays: Vec<(Principal, u32)>,
-    /// The bytes of bodies that it currently stores per second.
+    /// The bytes of bodies that it receives per second.
     pub write_rate: u32,
-    /// That rate when it was last saturated, if that is recent.
-    pub capacity: Option<u32>,
 }
 
 /// The leader's answer to a [`Heartbeat`].

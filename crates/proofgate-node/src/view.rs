@@ -9,9 +9,10 @@ use std::{
 use proofgate_core::{
     Announcement, BlobRef, Committee, Endorsed, MIN_VERDICT_SITES, NodeRegistry, Principal,
     RoundId, TaskId,
-    closing::{RoundWait, is_node_unknown},
+    closing::RoundWait,
+    detector::{Capabilities, Placement, is_node_unknown, is_slow_minority},
     state::Holder,
-    timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
+    timeouts::{HEARTBEAT_TIMEOUT, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
 };
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Endpoint;
@@ -31,6 +32,8 @@ pub struct View {
     pub registry: Arc<NodeRegistry>,
     /// The ingest roles.
     pub ingest: Vec<IngestView>,
+    /// The nodes that take new bodies.
+    pub placement: Placement,
     /// The dedicated verifiers, with the time since their last heartbeat.
     pub verifiers: Vec<(Principal, u64)>,
     /// Whether coordinators should run their fallback verifiers.
@@ -41,6 +44,10 @@ pub struct View {
     pub leader_uptime_ms: u64,
     /// The longest round trip between the leader and a coordinator that is up.
     pub round_trip_ms: u32,
+    /// The leader's measured timeout of a commit.
+    pub commit_timeout_ms: u32,
+    /// The time that a message usually waits in queues.
+    pub queueing_delay_ms: u32,
     /// The oldest version of the exclusions on any registered node that is up.
     pub exclusions_version: u64,
     /// The alarms of all nodes.
@@ -77,26 +84,14 @@ pub struct IngestView {
     pub incarnation: u64,
     /// The number of uploads and replica writes in progress.
     pub upload_count: u32,
-    /// The milliseconds by which each node that it copies to has recently been behind it.
-    pub copy_delays: Vec<(Principal, u32)>,
-    /// The bytes of bodies that it currently stores per second.
+    /// The bytes of bodies that it receives per second.
     pub write_rate: u32,
-    /// That rate when it was last saturated, if that is recent.
-    pub capacity: Option<u32>,
     /// The time since its last heartbeat.
     pub silent_ms: u64,
-    /// Whether it gets no new bodies, because it is drained, its disk is failing or its log is stuck.
-    pub is_drained: bool,
-    /// Whether it is a coordinator that answers late, or its disk has stalled recently.
-    pub is_slow: bool,
+    /// What the failure detector has concluded.
+    pub capabilities: Capabilities,
     /// The Raft id of a coordinator's disk, once it has sent this leader a heartbeat.
     pub raft_id: Option<u64>,
-    /// Whether that disk does not acknowledge the leader's entries in time.
-    pub is_log_stuck: bool,
-    /// Whether its signer cannot write a record, and so signs nothing.
-    pub is_record_failing: bool,
-    /// Whether folds or verifiers keep failing to read its bodies.
-    pub is_unreadable: bool,
 }
 
 /// Returns whether a node that has been silent for `silent_ms` counts as up.
@@ -152,16 +147,9 @@ impl View {
         (is_up || !is_unknown).then_some(is_up)
     }
 
-    /// Returns whether `coordinator` is up, and its current disk votes and stores the leader's entries.
-    pub(crate) fn is_voting(&self, coordinator: Principal) -> bool {
-        self.find_live_ingest(coordinator).is_some_and(|ingest| {
-            !ingest.is_log_stuck && ingest.raft_id.is_some_and(|id| self.voters.contains(&id))
-        })
-    }
-
-    /// Returns whether `coordinator` is up, and can write its signer's records.
-    pub(crate) fn can_sign(&self, coordinator: Principal) -> bool {
-        (self.find_live_ingest(coordinator)).is_some_and(|ingest| !ingest.is_record_failing)
+    /// Returns the health of the ingest role of `node`.
+    pub(crate) fn get_capabilities(&self, node: Principal) -> Capabilities {
+        (self.find_ingest(node)).map_or(Capabilities::UNKNOWN, |it| it.capabilities)
     }
 
     /// Returns whether enough members are up to sign. After an eviction, Raft has a quorum with fewer.
@@ -185,10 +173,9 @@ impl View {
 
     /// Returns whether `coordinator` is slow, while a majority of the coordinators is up and is not.
     pub(crate) fn is_slow_minority(&self, coordinator: Principal) -> bool {
-        let is_slow = |node| self.find_live_ingest(node).map(|it| it.is_slow);
-        let healthy = (self.coordinators.iter()).filter(|it| is_slow(it.principal) == Some(false));
-        is_slow(coordinator) == Some(true)
-            && healthy.count() >= Committee::compute_majority(self.coordinators.len())
+        let members = self.coordinators.iter();
+        let members = Vec::from_iter(members.map(|it| self.get_capabilities(it.principal)));
+        is_slow_minority(self.get_capabilities(coordinator), &members)
     }
 
     /// Lists the ingest roles that an operator has registered. Any other has only a certificate.
@@ -219,8 +206,19 @@ impl View {
             >= NODE_LOST_TIMEOUT.as_millis() as u64
     }
 
-    /// Returns the timeouts at the measured round trip.
+    /// Returns the time by which queues may lengthen any silence. It is limited, so that no node can hide a failure for long.
+    pub(crate) fn get_silence_allowance(&self) -> Duration {
+        Duration::from_millis(self.queueing_delay_ms.into()).min(HEARTBEAT_TIMEOUT) * 2
+    }
+
+    /// Returns the timeout of a heartbeat or a poll. A view is stale once it is this old.
+    pub(crate) fn get_heartbeat_timeout(&self) -> Duration {
+        HEARTBEAT_TIMEOUT + self.get_silence_allowance()
+    }
+
+    /// Returns the timeouts at the measured round trip and commit time.
     pub(crate) fn get_timeouts(&self) -> Timeouts {
-        Timeouts::from_round_trip_ms(self.round_trip_ms)
+        let commit = Duration::from_millis(self.commit_timeout_ms.into());
+        Timeouts::from_round_trip_ms(self.round_trip_ms).with_commit_timeout(commit)
     }
 }

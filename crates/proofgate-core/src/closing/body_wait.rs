@@ -158,7 +158,7 @@ impl BodyWait {
     fn detect_shared_outages(&mut self, health: &ClusterHealth, alarms: &mut Vec<RoundAlarm>) {
         let previous_nodes = std::mem::take(&mut self.silent_nodes);
         let mut silent_ids = BTreeSet::new();
-        for node in health.list_live_nodes().filter(|it| !it.is_drained) {
+        for node in health.list_live_nodes().filter(|it| !it.refuses_uploads()) {
             let uploads = (self.bodies.iter()).filter_map(|(&id, it)| Some((id, it.0.last_byte?)));
             let uploads = uploads.filter(|(_, last_byte)| last_byte.node == node.node);
             let (ids, node) = (find_shared_outage(node, uploads.collect()), node.node);

@@ -73,7 +73,7 @@ impl DeadlineGuard {
     ) -> bool {
         for node in list_coordinators(round) {
             let time = self.slow_time.entry(node).or_default();
-            *time = match health.is_slow(node) {
+            *time = match health.is_lagging(node) {
                 true => (*time + elapsed).min(NODE_LOST_TIMEOUT * 2),
                 false => time.saturating_sub(elapsed),
             };
@@ -109,7 +109,7 @@ impl DeadlineGuard {
         };
         // Its banks have moved to other coordinators, as from one that is lost.
         let is_bypassed =
-            |node| health.is_slow(node) && self.slow_time.get(&node) >= Some(&NODE_LOST_TIMEOUT);
+            |node| health.is_lagging(node) && self.slow_time.get(&node) >= Some(&NODE_LOST_TIMEOUT);
         let reachable = list_coordinators(round).filter(|&node| !health.is_lost(node));
         let (exhausted, mut targets): (Vec<_>, Vec<_>) =
             reachable.partition(|&node| is_exhausted(node) || is_bypassed(node));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use crate::{
     Principal, Role, SubmissionId,
+    detector::{Capabilities, Cause, Health, is_node_unknown},
     timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
 };
 
@@ -31,15 +32,11 @@ pub struct NodeHealth {
     pub silence: Duration,
     /// Whether banks' connections or headers wait for the node.
     pub is_overloaded: bool,
-    /// Whether it answers much later than the other coordinators, or its disk is slow.
-    pub is_slow: bool,
-    /// Whether the placement leaves it out for being slow. A thin link may show only in its late copies.
-    pub is_left_out: bool,
+    /// What the failure detector has concluded.
+    pub capabilities: Capabilities,
     /// Whether uploads wait for the service.
     pub is_backlogged: bool,
-    /// Whether it is drained or its disk is failing. It takes no uploads, so it cannot delay any.
-    pub is_drained: bool,
-    /// Whether placement sends it new bodies: it is not drained, slow or a spare coordinator.
+    /// Whether placement sends it new bodies: it is not down, ejected or a spare coordinator.
     pub is_upload_target: bool,
     /// The uploads from banks that the node has open.
     pub uploads: Vec<UploadProgress>,
@@ -75,17 +72,15 @@ pub struct UploadProgress {
     pub idle_ms: u32,
 }
 
-/// Returns whether a leader that took over `leader_uptime` ago has yet to learn if a node is up. `silence` is
-/// `None` for a node that it does not list. One that was down at the takeover stays down.
-pub fn is_node_unknown(silence: Option<Duration>, leader_uptime: Duration) -> bool {
-    let inherited_silence = silence.unwrap_or(leader_uptime).checked_sub(leader_uptime);
-    leader_uptime < NODE_LOST_TIMEOUT && inherited_silence.is_some_and(|it| it < NODE_DOWN_TIMEOUT)
-}
-
 impl NodeHealth {
-    /// Returns whether the node is down, slow or drained. A slow upload causes none of that.
+    /// Returns whether banks may have to upload elsewhere. A slow upload does not cause that.
     pub(super) fn is_impaired(&self) -> bool {
-        self.silence >= NODE_DOWN_TIMEOUT || self.is_slow || self.is_left_out || self.is_drained
+        self.silence >= NODE_DOWN_TIMEOUT || !self.capabilities.storing.is_healthy()
+    }
+
+    /// Returns whether the node is known to refuse uploads, so that it cannot delay any.
+    pub(super) fn refuses_uploads(&self) -> bool {
+        matches!(self.capabilities.storing, Health::Down(cause) if cause != Cause::Silent)
     }
 }
 
@@ -101,8 +96,8 @@ impl ClusterHealth {
         self.get_silence(node) < NODE_DOWN_TIMEOUT
     }
 
-    pub(super) fn is_slow(&self, node: Principal) -> bool {
-        (self.nodes.iter()).any(|health| health.node == node && health.is_slow)
+    pub(super) fn is_lagging(&self, node: Principal) -> bool {
+        (self.nodes.iter()).any(|health| health.node == node && health.capabilities.is_lagging())
     }
 
     /// Returns whether `node` has missed several heartbeats.
@@ -138,14 +133,14 @@ impl ClusterHealth {
     pub(super) fn is_ingest_overloaded(&self) -> bool {
         let (overloaded, healthy): (Vec<_>, Vec<_>) = self
             .list_live_nodes()
-            .filter(|health| health.node.role == Role::Ingest && !health.is_drained)
+            .filter(|health| health.node.role == Role::Ingest && !health.refuses_uploads())
             .partition(|health| health.is_overloaded);
         overloaded.len() > healthy.len()
     }
 
     /// Returns whether `node` has a backlog, or went silent so recently that banks may still wait for it.
     pub(super) fn may_delay_uploads(&self, node: &NodeHealth) -> bool {
-        !node.is_drained
+        !node.refuses_uploads()
             && !self.is_lost(node.node)
             && (node.is_backlogged || self.is_suspect(node.node))
     }
@@ -154,7 +149,7 @@ impl ClusterHealth {
     /// delays only the bodies that it lists: a hung disk keeps uploads blocked after their banks have moved on.
     pub(super) fn are_uploads_delayed(&self, is_missing: impl Fn(&SubmissionId) -> bool) -> bool {
         let is_needed = |node: &NodeHealth| {
-            !node.is_slow
+            !matches!(node.capabilities.storing, Health::Degraded(_))
                 || node.is_upload_target
                 || node.uploads.iter().any(|it| is_missing(&it.submission))
         };

@@ -16,6 +16,6 @@ mod waits;
 pub use clock_check::{ClockCheck, FastClock, TickTotals};
 pub use deadline::FlushReply;
 pub use driver::{DriverAction, DriverEvent, RoundDriver};
-pub use health::{BankPoll, ClusterHealth, NodeHealth, UploadProgress, is_node_unknown};
+pub use health::{BankPoll, ClusterHealth, NodeHealth, UploadProgress};
 pub use round_pacer::{MAX_ROUND_BURST, RoundPacer};
 pub use waits::{RoundAlarm, RoundWait, find_opening_stall};

@@ -9,8 +9,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::PARTNER_DELAY_WINDOW;
-use crate::{RoundSettings, timeouts::compute_body_window};
+use crate::{
+    RoundSettings,
+    timeouts::{SLOW_COPY_DELAY, compute_body_window},
+};
 
 /// The interval between two calls of [`Admission::adjust_limit`].
 pub const ADMISSION_INTERVAL: Duration = Duration::from_millis(250);
@@ -20,7 +22,7 @@ const MAX_NETWORK_DELAY: Duration = Duration::from_millis(50);
 const MAX_DISK_DELAY: Duration = Duration::from_millis(200);
 const INITIAL_LIMIT: usize = 8;
 const MIN_LIMIT: usize = 2;
-/// From this share of the allowed delay on, the node's rate is its capacity.
+/// From this share of the allowed delay on, the resource is saturated.
 const SATURATED_PRESSURE: f64 = 0.5;
 
 /// What a node has measured of itself.
@@ -30,8 +32,8 @@ pub struct NodeLoad {
     pub round_trip: Duration,
     /// The time that a write of a body takes.
     pub write_time: Duration,
-    /// The bytes of bodies that it stores per second, with the copies from other nodes.
-    pub write_rate: u32,
+    /// The time by which the copies of its uploads are behind them. They go before new uploads.
+    pub copy_delay: Duration,
 }
 
 /// The resource for which uploads wait.
@@ -52,10 +54,8 @@ pub struct Admission {
     waiting: BTreeMap<(bool, u64), Duration>,
     /// Each with the time until which it counts toward the limit.
     granted: BTreeMap<u64, Instant>,
-    /// The round trip and the write time without a queue: the lowest since the node was last idle.
-    baselines: [Duration; 2],
-    /// The write rate when the node was last saturated, and that time.
-    capacity: Option<(u32, Instant)>,
+    /// The round trip, the write time and the copy delay without a queue: the lowest since the node was last idle.
+    baselines: [Duration; 3],
     /// The latest resource that was saturated, since the queue was last empty.
     bottleneck: Option<Bottleneck>,
 }
@@ -66,8 +66,7 @@ impl Default for Admission {
             limit: INITIAL_LIMIT,
             waiting: BTreeMap::new(),
             granted: BTreeMap::new(),
-            baselines: [Duration::MAX; 2],
-            capacity: None,
+            baselines: [Duration::MAX; 3],
             bottleneck: None,
         }
     }
@@ -88,10 +87,7 @@ impl Admission {
             self.waiting.remove(&(is_new, key));
         }
         if self.granted.is_empty() && self.waiting.is_empty() {
-            *self = Self {
-                capacity: self.capacity,
-                ..Self::default()
-            };
+            *self = Self::default();
         }
     }
 
@@ -109,26 +105,21 @@ impl Admission {
         keys
     }
 
-    /// Returns the bytes per second that the node stores at most, if it has been saturated recently.
-    pub fn get_capacity(&self, now: Instant) -> Option<u32> {
-        let (rate, measured_at) = self.capacity?;
-        (now - measured_at < PARTNER_DELAY_WINDOW).then_some(rate)
-    }
-
     /// Returns the saturated resource for which uploads wait, and their number.
     pub fn get_backlog(&self) -> Option<(Bottleneck, usize)> {
         Some((self.bottleneck?, self.waiting.len()))
     }
 
     /// Moves the limit by one step.
-    pub fn adjust_limit(&mut self, load: NodeLoad, now: Instant) {
-        let samples = [load.round_trip, load.write_time];
-        self.baselines = [0, 1].map(|index| self.baselines[index].min(samples[index]));
+    pub fn adjust_limit(&mut self, load: NodeLoad) {
+        let samples = [load.round_trip, load.write_time, load.copy_delay];
+        self.baselines = [0, 1, 2].map(|index| self.baselines[index].min(samples[index]));
         let network = (samples[0] - self.baselines[0]).div_duration_f64(MAX_NETWORK_DELAY);
+        let network =
+            network.max((samples[2] - self.baselines[2]).div_duration_f64(SLOW_COPY_DELAY));
         let disk = (samples[1] - self.baselines[1]).div_duration_f64(MAX_DISK_DELAY);
         let (pressure, count) = (network.max(disk), self.granted.len());
         if pressure >= SATURATED_PRESSURE {
-            self.capacity = Some((load.write_rate, now));
             self.bottleneck = Some(match disk > network {
                 true => Bottleneck::Disk,
                 false => Bottleneck::Network,

@@ -1,6 +1,6 @@
 //! Decides when a holder calls a further node for the copies of one body.
 //!
-//! A partner's silence starts a hedge, and so does a lag that is its own. The first status of the hedge closes
+//! A partner's silence starts a hedge, and so does its ejection. The first status of the hedge closes
 //! the silent call, so two calls never share the holder's link for one copy.
 
 use std::time::{Duration, Instant};

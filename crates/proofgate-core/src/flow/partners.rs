@@ -9,26 +9,43 @@ use super::STATUS_INTERVAL;
 use crate::{
     NodeRegistry, Principal,
     decision::VerifierSites,
-    placement::{Placement, SLOW_FACTOR, find_median},
-    timeouts::SLOW_COPY_DELAY,
+    detector::Placement,
+    timeouts::{PARTNER_DELAY_WINDOW, SLOW_COPY_DELAY},
 };
 
-/// A node that gets no copies because it is slow is tried again after this long.
-pub const PARTNER_DELAY_WINDOW: Duration = Duration::from_secs(30);
-/// A partner gets this long for its first status, or three times its recent delay if that is longer.
+/// A partner gets this long for its first status, or three times its recent lag if that is longer.
 const MIN_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(750);
 /// A healthy copy is behind by this many round trips, which the handshake or TCP's slow start takes.
 const COPY_ROUND_TRIP_COUNT: u32 = 5;
-/// The delay is averaged over this time, so that a burst of catching up does not make a node slow.
-const DELAY_TIME_CONSTANT: Duration = Duration::from_secs(1);
+/// TCP's slow start takes this many round trips for a test transfer.
+const TEST_ROUND_TRIP_COUNT: u32 = 10;
+/// With two late test transfers, the sender is the slow end.
+const TESTED_PARTNER_COUNT: usize = 2;
+/// A lag decays with this time constant, since the copies to one partner report in turn.
+const LAG_TIME_CONSTANT: Duration = Duration::from_secs(1);
 /// A partner that failed is tried last for this long, by which time the leader knows whether it is down.
 const FAILURE_WINDOW: Duration = Duration::from_secs(2);
+
+/// One transfer that measures the path to a partner.
+#[derive(Clone, Copy)]
+pub struct TestTransfer {
+    /// The receiver.
+    pub partner: Principal,
+    /// The bytes that it sends.
+    pub length: usize,
+    /// The length of a body, which may be greater.
+    pub body_length: usize,
+    /// When it began.
+    pub started_at: Instant,
+}
 
 /// The partners of one holder.
 #[derive(Default)]
 pub struct Partners {
-    /// The moving average of the time by which each partner is behind, and when it was last measured.
+    /// The time by which each partner would be late with a body for lack of speed, and when that was measured.
     delays: BTreeMap<Principal, (Duration, Instant)>,
+    /// The time by which the copies to each partner are behind, for whatever cause, and when that was measured.
+    lags: BTreeMap<Principal, (Duration, Instant)>,
     failed_at: BTreeMap<Principal, Instant>,
 }
 
@@ -39,39 +56,120 @@ pub struct CopyContext<'a> {
     /// The nodes' sites.
     pub registry: &'a NodeRegistry,
     /// The nodes that take new bodies.
-    pub placement: Placement,
-    /// The ingest roles that are up and not drained.
-    pub available: Vec<Principal>,
+    pub placement: &'a Placement,
+    /// The ingest roles that can store bodies, each with the bytes of bodies that it receives per second.
+    pub write_rates: BTreeMap<Principal, u32>,
+    /// The round trip between sites.
+    pub round_trip: Duration,
     /// The verifiers of each site.
     pub verifier_sites: &'a VerifierSites,
     /// The number of copies of a body, with the holder's.
     pub copy_count: usize,
 }
 
+impl CopyContext<'_> {
+    /// Returns the write rates of the holder and of `partner`.
+    fn get_rates(&self, partner: Principal) -> [u32; 2] {
+        [self.own, partner].map(|node| self.write_rates.get(&node).copied().unwrap_or(0))
+    }
+
+    /// Returns whether the copy to `target` should be replaced, after the nodes in `tried` have answered calls for it.
+    pub fn should_move(&self, target: Principal, tried: &[Principal]) -> bool {
+        let is_alternative =
+            |node| !tried.contains(&node) && self.registry.count_sites([self.own, node]) == 2;
+        self.placement.ejected.contains(&target) && self.placement.list_nodes().any(is_alternative)
+    }
+}
+
 impl Partners {
     /// Lists the recent delay of each partner, in milliseconds.
     pub fn list_delays(&mut self, now: Instant) -> Vec<(Principal, u32)> {
-        (self.delays).retain(|_, (_, measured_at)| now - *measured_at < PARTNER_DELAY_WINDOW);
-        let to_entry = |(&node, (delay, _)): (_, &(Duration, _))| (node, delay.as_millis() as u32);
-        self.delays.iter().map(to_entry).collect()
+        for samples in [&mut self.delays, &mut self.lags] {
+            samples.retain(|_, (_, measured_at)| now - *measured_at < PARTNER_DELAY_WINDOW);
+        }
+        let timely = self.lags.keys().map(|&node| (node, 0));
+        let measured = (self.delays.iter()).map(|(&node, it)| (node, it.0.as_millis() as u32));
+        Vec::from_iter(BTreeMap::from_iter(timely.chain(measured)))
     }
 
-    /// Returns the recent delay of `node`, if it was measured.
-    pub fn get_delay(&self, node: Principal) -> Option<Duration> {
-        Some(self.delays.get(&node)?.0)
+    /// Returns the lag of the best partner that is receiving a copy. New copies avoid the others.
+    pub fn get_current_lag(&self, now: Instant) -> Duration {
+        let current = self
+            .lags
+            .values()
+            .filter(|it| now - it.1 < STATUS_INTERVAL * 2);
+        current.map(|it| it.0).min().unwrap_or_default()
     }
 
-    /// A final sample replaces the mean: that of a test transfer, or the one with which a copy is given up.
-    pub fn record_delay(&mut self, node: Principal, delay: Duration, is_final: bool, now: Instant) {
-        let (mean, measured_at) = self.delays.entry(node).or_insert((Duration::ZERO, now));
+    /// Lists the partners that are due for a test transfer: the first ones at other sites, if nothing was sent to them
+    /// recently, and those whose measurement has ejected an end and will soon expire.
+    pub fn list_untested(&self, context: &CopyContext, now: Instant) -> Vec<Principal> {
+        let (own, placement) = (context.own, context.placement);
+        let first = (placement.list_successors(own).into_iter())
+            .filter(|&node| context.registry.count_sites([own, node]) == 2)
+            .take(TESTED_PARTNER_COUNT * usize::from(placement.contains(own)))
+            .filter(|node| !self.delays.contains_key(node) && !self.lags.contains_key(node));
+        let expiring = self.delays.iter().filter(|(node, (delay, measured_at))| {
+            *delay > SLOW_COPY_DELAY
+                && now - *measured_at > PARTNER_DELAY_WINDOW * 3 / 4
+                && (placement.ejected.contains(node) || placement.ejected.contains(&own))
+        });
+        first.chain(expiring.map(|it| *it.0)).collect()
+    }
+
+    /// Records how long `test` has lasted, less the share of the time in which both of its ends have received bodies.
+    pub fn record_test(
+        &mut self,
+        context: &CopyContext,
+        test: TestTransfer,
+        is_complete: bool,
+        now: Instant,
+    ) {
+        let duration =
+            (now - test.started_at).saturating_sub(context.round_trip * TEST_ROUND_TRIP_COUNT);
+        let [own_rate, partner_rate] = context.get_rates(test.partner);
+        let moved_bytes =
+            test.length as f64 + duration.as_secs_f64() * f64::from(own_rate.min(partner_rate));
+        if is_complete {
+            self.delays.remove(&test.partner);
+        }
+        self.raise_delay(
+            test.partner,
+            duration.mul_f64(test.body_length as f64 / moved_bytes),
+            now,
+        );
+    }
+
+    /// Records that `target` lacks bytes of a copy that are `age` old. If it receives a third as much as the holder, one of them
+    /// is only busy. If it receives more, its test transfer has been late for the same reason.
+    pub fn record_lag(
+        &mut self,
+        context: &CopyContext,
+        target: Principal,
+        age: Duration,
+        now: Instant,
+    ) {
+        let sample = age.saturating_sub(context.round_trip * COPY_ROUND_TRIP_COUNT);
+        let (lag, measured_at) = self.lags.entry(target).or_insert((sample, now));
         let interval = (now - std::mem::replace(measured_at, now)).min(STATUS_INTERVAL);
-        let weight = (interval.div_duration_f64(DELAY_TIME_CONSTANT)).max(is_final.into());
-        *mean = mean.mul_f64(1.0 - weight) + delay.mul_f64(weight);
+        let excess = lag.saturating_sub(sample);
+        *lag = sample + excess.mul_f64(1.0 - interval.div_duration_f64(LAG_TIME_CONSTANT));
+        let [own_rate, target_rate] = context.get_rates(target);
+        if sample > SLOW_COPY_DELAY && target_rate < own_rate / 3 {
+            self.raise_delay(target, sample, now);
+        } else if sample > SLOW_COPY_DELAY && target_rate >= own_rate {
+            self.delays.remove(&target);
+        }
+    }
+
+    fn raise_delay(&mut self, node: Principal, delay: Duration, now: Instant) {
+        let known = self.delays.entry(node).or_insert((delay, now));
+        *known = (known.0.max(delay), now);
     }
 
     /// Returns the time that `target` gets for its first status, at the `round_trip` between sites.
     pub fn get_first_status_timeout(&self, target: Principal, round_trip: Duration) -> Duration {
-        MIN_FIRST_STATUS_TIMEOUT.max(3 * self.get_delay(target).unwrap_or_default())
+        MIN_FIRST_STATUS_TIMEOUT.max(3 * self.lags.get(&target).map_or(Duration::ZERO, |it| it.0))
             + round_trip * COPY_ROUND_TRIP_COUNT
     }
 
@@ -98,7 +196,7 @@ impl Partners {
         let needs_other_site = holders.len() + 2 >= context.copy_count
             && used_sites.iter().all(|&site| site == used_sites[0]);
         let ring = context.placement.list_successors(own);
-        (ring.iter().chain(&context.available).copied())
+        (ring.iter().chain(context.write_rates.keys()).copied())
             .filter(|&node| node != own && !(needs_other_site && shares_site(node)))
             .filter(|node| !tried.contains(node))
             .min_by_key(|&node| {
@@ -110,43 +208,6 @@ impl Partners {
                     count_copies(node),
                 )
             })
-    }
-
-    /// Records that `target` lacks bytes that are `age` old, and returns whether its copy should be replaced.
-    /// `get_context` returns `None` for a copy that was replaced before, since each replacement adds load.
-    pub fn record_lag<'a>(
-        &mut self,
-        target: Principal,
-        (age, round_trip): (Duration, Duration),
-        get_context: impl FnOnce() -> Option<CopyContext<'a>>,
-        now: Instant,
-    ) -> bool {
-        let delay = age.saturating_sub(round_trip * COPY_ROUND_TRIP_COUNT);
-        let is_lagging = delay > SLOW_COPY_DELAY
-            && get_context().is_some_and(|context| self.is_outlier(&context, target, delay, now));
-        self.record_delay(target, delay, is_lagging, now);
-        is_lagging
-    }
-
-    /// Returns whether `delay` of `target` is far above that of most partners at other sites. Under saturation every copy lags.
-    fn is_outlier(
-        &mut self,
-        context: &CopyContext,
-        target: Principal,
-        delay: Duration,
-        now: Instant,
-    ) -> bool {
-        let delays = self.list_delays(now);
-        let is_alternative = |node| {
-            context.registry.count_sites([context.own, target, node]) == 3
-                && !self.has_failed(node, now)
-        };
-        let mut delays_ms: Vec<_> = (delays.into_iter())
-            .filter_map(|(node, delay_ms)| is_alternative(node).then_some(delay_ms))
-            .collect();
-        !context.placement.is_busy(target)
-            && context.placement.list_nodes().any(is_alternative)
-            && Duration::from_millis(find_median(&mut delays_ms).into()) * SLOW_FACTOR < delay
     }
 
     fn has_failed(&self, node: Principal, now: Instant) -> bool {

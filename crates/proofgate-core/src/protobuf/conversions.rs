@@ -5,6 +5,7 @@ use proofgate_model::{OptimizerKind, TrainingSettings};
 use crate::{
     closing::*,
     decision::*,
+    detector::{Capabilities, Cause, Health, Placement},
     eviction::MemberState,
     folding::*,
     history::*,

@@ -153,7 +153,7 @@ impl World {
 
     fn query_node(&mut self, index: usize, node: Principal) {
         self.send_request((index, node), move |world, unreachable| {
-            let is_left_out = world.nodes[&node].view.placement.is_slow(node);
+            let is_left_out = world.nodes[&node].view.placement.ejected.contains(&node);
             let is_taken = world.takes_body((index, node), unreachable.is_empty())
                 && !(is_left_out && unreachable.is_empty());
             let held_bytes = world.get_held_bytes(node, index).received;

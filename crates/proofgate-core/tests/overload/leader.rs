@@ -1,19 +1,12 @@
-//! The leader. It runs the real [`Placement`], [`CoordinatorDelays`], [`Handover`] and [`RoundDriver`] on heartbeats
+//! The leader. It runs the real failure detector, [`Handover`] and [`RoundDriver`] on heartbeats
 //! that queue like any message, and applies their commands to a real [`ClusterState`].
 //!
 //! Raft is reduced to its timing: a commit takes a round trip and two syncs at a majority, and a majority
 //! that hears the leader later than the election timeout elects another.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    rc::Rc,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
-use proofgate_core::{
-    closing::*, decision::*, placement::*, responsiveness::*, state::*, timeouts::*, *,
-};
+use proofgate_core::{closing::*, decision::*, detector::*, state::*, timeouts::*, *};
 
 use crate::{
     folds::Folds,
@@ -30,10 +23,9 @@ pub const MAJORITY: usize = SITE_COUNT as usize / 2 + 1;
 pub struct View {
     pub registry: Arc<NodeRegistry>,
     pub placement: Placement,
-    pub available: Vec<Principal>,
+    pub write_rates: BTreeMap<Principal, u32>,
     pub verifier_sites: VerifierSites,
-    /// The coordinators that answer late, or whose disks do.
-    slow_nodes: BTreeSet<Principal>,
+    nodes: BTreeMap<Principal, Capabilities>,
 }
 
 struct Heartbeat {
@@ -41,7 +33,6 @@ struct Heartbeat {
     copy_delays: Vec<(Principal, u32)>,
     coordinator_delays: Vec<(CoordinatorId, u32)>,
     write_rate: u32,
-    capacity: Option<u32>,
     is_disk_slow: bool,
     is_overloaded: bool,
     is_backlogged: bool,
@@ -67,30 +58,44 @@ impl View {
         nodes: impl Iterator<Item = &'a Principal>,
         registry: &Arc<NodeRegistry>,
     ) -> Self {
-        let to_candidate = |&node| Candidate {
+        let observe = |&node| Observation {
             node,
-            site: registry.get_site(node).unwrap(),
-            is_slow: false,
+            silence: Duration::ZERO,
+            faults: Vec::new(),
+            poll_delays: &[],
             copy_delays: &[],
-            write_rate: 0,
-            capacity: None,
         };
-        Self::new(nodes.map(to_candidate).collect(), registry, BTreeSet::new())
+        Self::new(&Vec::from_iter(nodes.map(observe)), registry)
     }
 
-    fn new(
-        candidates: Vec<Candidate>,
-        registry: &Arc<NodeRegistry>,
-        slow_nodes: BTreeSet<Principal>,
-    ) -> Self {
-        let sites = candidates.iter().map(|it| it.site).collect();
+    fn new(observations: &[Observation], registry: &Arc<NodeRegistry>) -> Self {
+        let Assessment {
+            nodes, placement, ..
+        } = assess_nodes(observations, registry, 2, Duration::MAX);
+        let available = Vec::from_iter(
+            nodes
+                .keys()
+                .copied()
+                .filter(|it| nodes[it].storing.is_usable()),
+        );
+        let sites = available
+            .iter()
+            .filter_map(|&it| registry.get_site(it))
+            .collect();
         Self {
             registry: registry.clone(),
-            available: candidates.iter().map(|it| it.node).collect(),
+            write_rates: available.into_iter().map(|it| (it, 0)).collect(),
             verifier_sites: VerifierSites::new(&sites, &sites),
-            placement: Placement::new(candidates, 2),
-            slow_nodes,
+            placement,
+            nodes,
         }
+    }
+
+    fn get_capabilities(&self, node: Principal) -> Capabilities {
+        self.nodes
+            .get(&node)
+            .copied()
+            .unwrap_or(Capabilities::UNKNOWN)
     }
 }
 
@@ -188,7 +193,6 @@ impl World {
             copy_delays: state.partners.list_delays(instant),
             coordinator_delays: state.coordinator_delays.clone().into_iter().collect(),
             write_rate: state.write_rate as u32,
-            capacity: state.admission.get_capacity(instant),
             is_disk_slow: is_coordinator && disk >= SLOW_SYNC_DURATION,
             is_overloaded: is_coordinator && inbound + cpu + 2 * disk >= get_timeouts().slow_header,
             is_backlogged,
@@ -208,25 +212,27 @@ impl World {
 
     fn build_view(&self) -> View {
         let (leader, registry) = (&self.leader, &self.cluster.state.registry);
-        let live = (leader.heartbeats.iter())
-            .filter(|(_, it)| self.now - it.received_at < NODE_DOWN_TIMEOUT);
-        let reports = (live.clone()).map(|(&node, it)| (node, &it.coordinator_delays[..]));
-        let delays = CoordinatorDelays::combine(registry, reports);
-        let is_slow = |(node, heartbeat): &(&Principal, &Heartbeat)| {
-            heartbeat.is_disk_slow
-                || (node.role == Role::Coordinator && delays.is_slow(CoordinatorId(node.id)))
-        };
-        let slow_nodes = BTreeSet::from_iter(live.clone().filter(is_slow).map(|it| *it.0));
         let unreadable = Vec::from_iter(leader.folds.scheduler.list_unreadable_holders());
-        let candidates = live.map(|(&node, heartbeat)| Candidate {
-            node,
-            site: registry.get_site(node).unwrap(),
-            is_slow: slow_nodes.contains(&node) || unreadable.contains(&node),
-            copy_delays: &heartbeat.copy_delays,
-            write_rate: heartbeat.write_rate,
-            capacity: heartbeat.capacity,
+        let observations = leader.heartbeats.iter().map(|(&node, heartbeat)| {
+            let faults = [
+                heartbeat.is_disk_slow.then_some(Cause::SlowDisk),
+                unreadable
+                    .contains(&node)
+                    .then_some(Cause::UnreadableBodies),
+            ];
+            Observation {
+                node,
+                silence: self.now - heartbeat.received_at,
+                faults: faults.into_iter().flatten().collect(),
+                poll_delays: &heartbeat.coordinator_delays,
+                copy_delays: &heartbeat.copy_delays,
+            }
         });
-        View::new(candidates.collect(), registry, slow_nodes)
+        let mut view = View::new(&Vec::from_iter(observations), registry);
+        for (node, rate) in &mut view.write_rates {
+            *rate = leader.heartbeats[node].write_rate;
+        }
+        view
     }
 
     pub fn build_health(&self) -> ClusterHealth {
@@ -238,8 +244,7 @@ impl World {
         for (node, heartbeat) in health.nodes.iter_mut().zip(leader.heartbeats.values()) {
             node.silence = self.now - heartbeat.received_at;
             node.is_overloaded = heartbeat.is_overloaded;
-            node.is_slow = view.slow_nodes.contains(&node.node);
-            node.is_left_out = view.placement.is_slow(node.node);
+            node.capabilities = view.get_capabilities(node.node);
             node.is_backlogged = heartbeat.is_backlogged;
             node.is_upload_target = targets.contains(&node.node);
             node.uploads.clone_from(&heartbeat.uploads);
@@ -307,13 +312,14 @@ impl World {
         }
         self.leader.view = Rc::new(self.build_view());
         let (node, view) = (self.leader.node, self.leader.view.clone());
-        let is_healthy = |it: &_| view.available.contains(it) && !view.slow_nodes.contains(it);
-        let healthy = Vec::from_iter(self.list_coordinators().into_iter().filter(is_healthy));
+        let voters = self.list_coordinators().into_iter();
+        let voters = Vec::from_iter(voters.map(|it| view.get_capabilities(it)));
         let uptime = self.now - self.leader.elected_at;
-        let is_slow = view.slow_nodes.contains(&node) && healthy.len() >= MAJORITY;
+        let capabilities = (view.get_capabilities(node), &voters[..]);
+        let handover = self.leader.handover.step(capabilities, true, uptime);
         let is_unheard =
             uptime > 2 * ELECTION_TIMEOUT && self.get_majority_delay(node, 0) > ELECTION_TIMEOUT;
-        if !self.leader.handover.step(is_slow, uptime) && !is_unheard {
+        if handover.is_none() && !is_unheard {
             return;
         }
         let others = self

@@ -6,6 +6,7 @@
 mod banks;
 mod folds;
 mod leader;
+mod link_tests;
 mod nodes;
 mod resources;
 mod scenario;

@@ -13,6 +13,7 @@ use crate::{
 const CONNECTIONS_PER_PARTNER: f64 = 4.0;
 /// The bytes that a call which is sending has in socket buffers. They cross the link even if the call is cancelled.
 const BUFFERED_BYTES: f64 = 524_288.0;
+const BACKLOG_DELAY: Duration = Duration::from_millis(500);
 const COPY_COUNT: usize = 2;
 
 pub struct Node {
@@ -96,12 +97,13 @@ impl Node {
     }
 }
 
-fn create_context<'a>(own: Principal, view: &'a View) -> CopyContext<'a> {
+pub fn create_context<'a>(own: Principal, view: &'a View) -> CopyContext<'a> {
     CopyContext {
         own,
         registry: &view.registry,
-        placement: view.placement.clone(),
-        available: view.available.clone(),
+        placement: &view.placement,
+        write_rates: view.write_rates.clone(),
+        round_trip: ROUND_TRIP,
         verifier_sites: &view.verifier_sites,
         copy_count: COPY_COUNT,
     }
@@ -212,12 +214,13 @@ impl World {
         let load = NodeLoad {
             round_trip: round_trip + self.scenario.unrelated_delay * u32::from(is_in_burst),
             write_time: self.get_delay(node, Kind::Disk),
-            write_rate: self.nodes[&node].write_rate as u32,
+            copy_delay: self.nodes[&node]
+                .partners
+                .get_current_lag(self.get_instant()),
         };
         self.schedule(round_trip, move |world| {
-            let instant = world.get_instant();
             if world.transfers.values().any(|it| it.node == node) {
-                world.get_node(node).admission.adjust_limit(load, instant);
+                world.get_node(node).admission.adjust_limit(load);
             }
             world.grant_uploads(node);
             let pause = ADMISSION_INTERVAL.saturating_sub(round_trip);
@@ -226,7 +229,14 @@ impl World {
     }
 
     pub fn has_backlog(&self, node: Principal) -> bool {
+        let waits_for_copy = |it: &Transfer| {
+            let is_late = it
+                .last_byte_at
+                .is_some_and(|time| self.now - time > BACKLOG_DELAY);
+            it.node == node && it.is_upload() && it.is_received && is_late
+        };
         self.nodes[&node].admission.get_backlog().is_some()
+            || self.transfers.values().any(waits_for_copy)
     }
 
     /// A whole body is stored even if its sender has left.
@@ -283,7 +293,8 @@ impl World {
             let is_left_out = self.nodes[&transfer.node]
                 .view
                 .placement
-                .is_slow(transfer.node);
+                .ejected
+                .contains(&transfer.node);
             let has_alternative = matches!(
                 transfer.sender,
                 Sender::Bank {
@@ -383,10 +394,10 @@ impl World {
                 .unwrap_or(&now)
                 .max(copy.credited_at.get_or_insert(now));
         let credited = transfer.copies.iter().filter(|it| it.credited_at.is_some());
-        let is_first_copy = credited.count() < COPY_COUNT;
-        let get_context = || is_first_copy.then(|| create_context(transfer.node, &node.view));
-        let is_lagging =
-            (node.partners).record_lag(partner, (age, ROUND_TRIP), get_context, instant);
+        let tried = Vec::from_iter(credited.map(|it| it.partner));
+        let context = create_context(transfer.node, &node.view);
+        node.partners.record_lag(&context, partner, age, instant);
+        let is_lagging = context.should_move(partner, &tried);
         (transfer.copy_calls).record_status(index, is_stored, is_lagging, instant);
     }
 

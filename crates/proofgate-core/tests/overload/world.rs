@@ -13,6 +13,7 @@ use rand::{SeedableRng, rngs::StdRng};
 use crate::{
     banks::Bank,
     leader::{Leader, View},
+    link_tests::LinkTest,
     nodes::{Node, Transfer},
     resources::{KINDS, Kind, Resources, STEP},
     scenario::{Fault, Report, SITE_COUNT, Scenario},
@@ -45,6 +46,7 @@ pub struct World {
     pub transfers: BTreeMap<u64, Transfer>,
     /// The node and the number of the bytes that are on their way from each cancelled call.
     pub discarded: Vec<(Principal, f64)>,
+    pub link_tests: Vec<LinkTest>,
     pub banks: Vec<Bank>,
     pub leader: Leader,
     pub report: Report,
@@ -104,6 +106,7 @@ impl World {
             nodes: machines.into_iter().map(create_node).collect(),
             transfers: BTreeMap::new(),
             discarded: Vec::new(),
+            link_tests: Vec::new(),
             banks: Bank::draw_banks(&scenario, cluster.get_round(), &mut rng),
             leader: Leader::new(view.clone()),
             report: Report::default(),
@@ -155,7 +158,10 @@ impl World {
             flows.extend(self.list_discarded_flows());
             let fold_index = flows.len();
             flows.extend(self.list_fold_flows());
-            let shares = self.resources.share_step(&flows);
+            let test_index = flows.len();
+            flows.extend(self.list_test_flows());
+            let mut shares = self.resources.share_step(&flows);
+            self.step_link_tests(&shares.split_off(test_index));
             (ids.iter().zip(&shares)).for_each(|(&id, &bytes)| self.receive_bytes(id, bytes));
             self.discard_bytes(&shares[ids.len()..fold_index]);
             self.step_fold(&shares[fold_index..]);

@@ -89,8 +89,9 @@ fn coordinator_that_has_long_been_slow_costs_nothing() {
     for (slow_ms, expected_ms) in [(8_000, 0), (2_000, 1_000)] {
         let (closed_at_ms, _) = close_round(|leader, now_ms| {
             let node = leader.get_node(coordinator);
-            node.is_slow = now_ms + slow_ms >= DURATION_MS;
-            node.is_overloaded = node.is_slow;
+            node.is_overloaded = now_ms + slow_ms >= DURATION_MS;
+            node.capabilities =
+                create_capabilities(detector::Cause::LateAnswers, node.is_overloaded);
         });
         assert_eq!(closed_at_ms - DURATION_MS, expected_ms);
     }

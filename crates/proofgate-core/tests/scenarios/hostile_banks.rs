@@ -47,7 +47,8 @@ fn drained_node_does_not_pause_the_body_window() {
     cluster.submit(&submission);
     for id in 2..=3 {
         let node = leader.get_node(get_ingest(id));
-        (node.is_drained, node.is_backlogged, node.is_overloaded) = (true, true, true);
+        (node.is_backlogged, node.is_overloaded) = (true, true);
+        node.capabilities = create_capabilities(detector::Cause::Drained, true);
     }
     let window_ms = cluster.get_round().clock.get_body_window_ms();
     let refused_at_ms = leader.run_until(&mut cluster, |leader, cluster| {

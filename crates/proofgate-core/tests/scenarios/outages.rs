@@ -194,7 +194,10 @@ fn each_node_that_becomes_slow_restarts_the_body_window_once() {
         for id in 1..=3 {
             let start_s = DEADLINE_MS / 1_000 + 3 * u64::from(id);
             let age_s = leader.now.as_secs().checked_sub(start_s);
-            leader.get_node(get_ingest(id)).is_slow = age_s.is_some_and(|it| it % 2 == 0);
+            leader.get_node(get_ingest(id)).capabilities = create_capabilities(
+                detector::Cause::SlowDisk,
+                age_s.is_some_and(|it| it % 2 == 0),
+            );
         }
         cluster.get_outcome(&submission).is_some()
     });
@@ -207,8 +210,12 @@ fn each_node_that_becomes_slow_restarts_the_body_window_once() {
 #[test]
 fn node_that_fails_after_the_deadline_restarts_the_body_window_once() {
     let failures: [fn(&mut NodeHealth, bool); 4] = [
-        |node, is_failed| node.is_left_out = is_failed,
-        |node, is_failed| node.is_drained = is_failed,
+        |node, is_failed| {
+            node.capabilities = create_capabilities(detector::Cause::SlowTransfers, is_failed)
+        },
+        |node, is_failed| {
+            node.capabilities = create_capabilities(detector::Cause::Drained, is_failed)
+        },
         |node, is_failed| node.incarnation = is_failed.into(),
         |node, is_failed| node.silence = NODE_LOST_TIMEOUT * u32::from(is_failed),
     ];
@@ -249,7 +256,8 @@ fn backlog_of_a_slow_node_pauses_the_window_only_if_a_missing_body_may_need_the_
         cluster.submit(&submission);
         record_poll(&mut leader, &submission);
         let node = leader.get_node(get_ingest(1));
-        (node.is_slow, node.is_backlogged) = (true, true);
+        (node.capabilities, node.is_backlogged) =
+            (create_capabilities(detector::Cause::SlowDisk, true), true);
         node.is_upload_target = is_upload_target;
         node.uploads.push(UploadProgress {
             submission: SubmissionId {

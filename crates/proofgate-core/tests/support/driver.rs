@@ -13,10 +13,8 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         incarnation: 0,
         silence: Duration::ZERO,
         is_overloaded: false,
-        is_slow: false,
-        is_left_out: false,
+        capabilities: detector::Capabilities::default(),
         is_backlogged: false,
-        is_drained: false,
         is_upload_target: true,
         uploads: Vec::new(),
         closed_uploads: Vec::new(),
@@ -29,6 +27,11 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         unlisted_silence: Duration::MAX,
         can_store_bodies: true,
     }
+}
+
+/// Returns the capabilities of a node that has `cause` if `is_present`.
+pub fn create_capabilities(cause: detector::Cause, is_present: bool) -> detector::Capabilities {
+    detector::Capabilities::from_causes(is_present.then_some(cause))
 }
 
 /// A leader whose commits and flushes take `latency`.

@@ -66,7 +66,9 @@ impl OperatorApi {
         };
         let (client, timeout) = (&self.node.client, self.replica.get_commit_timeout());
         let members = view.coordinators.iter();
-        let remaining = members.filter(|it| it.principal != leaver && view.is_voting(it.principal));
+        let remaining = members.filter(|it| {
+            it.principal != leaver && view.get_capabilities(it.principal).voting.is_usable()
+        });
         let writes = remaining.map(async |member| {
             let result = client.call(member, RewriteOrderRecord, timeout).await;
             result.ok().map(|()| member.principal)
@@ -84,7 +86,7 @@ fn check_against_view(
         recorders
             .iter()
             .copied()
-            .filter(|&node| node != leaver && view.is_voting(node) && view.can_sign(node))
+            .filter(|&node| node != leaver && view.get_capabilities(node).voting.is_usable())
             .count()
     };
     let majority = proofgate_core::Committee::compute_majority(view.coordinators.len());

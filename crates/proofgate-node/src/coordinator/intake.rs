@@ -385,11 +385,10 @@ impl Intake {
         if !needs_upload(round, attempt, view) {
             return Ok(None);
         }
-        let nodes = Vec::from_iter(view.to_placement().list_nodes());
-        if !view.can_store_body_on(&nodes) {
+        if !view.can_store_bodies() {
             return Err(to_retry(format!(
                 "{} ingest roles are up; a body needs {}, at two sites",
-                nodes.len(),
+                view.placement.ring.len(),
                 view.get_copy_count()
             )));
         }

@@ -2,7 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use proofgate_core::{BankId, Principal, Role, state::ClusterState};
+use proofgate_core::{
+    BankId, Principal, Role,
+    detector::{Cause, Health},
+    state::ClusterState,
+};
 use proofgate_proto::{
     status::{
         Alarm, BankOutcome, ClusterStatus, NewcomerStatus, NodeStatus, RoundDetail, RoundStatus,
@@ -69,10 +73,12 @@ impl ClusterSource for StatusReporter {
             lacks_majority: has_leader && view.lacks_majority(),
             is_ready: has_leader
                 && view.has_majority()
-                && view.can_sign(self.node.principal)
                 && self.history.is_complete(ended_round)
                 && view.voters.contains(&self.replica.get_raft_id())
-                && (view.find_live_ingest(self.node.principal)).is_some_and(|it| !it.is_log_stuck),
+                && view
+                    .get_capabilities(self.node.principal)
+                    .voting
+                    .is_usable(),
             voters: voters.into_values().collect(),
             newcomer: state.list_newcomers().next().map(|member| NewcomerStatus {
                 coordinator: member.id,
@@ -162,9 +168,8 @@ impl StatusReporter {
         let describe_node = |node: Principal| {
             let member = (committee.members.iter()).find(|member| node == member.id.into());
             let ingest = view.find_ingest(node);
-            let is_stuck_voter = ingest.is_some_and(|ingest| {
-                ingest.is_log_stuck && ingest.raft_id.is_some_and(|id| view.voters.contains(&id))
-            });
+            let is_stuck_voter =
+                view.get_capabilities(node).voting == Health::Down(Cause::StuckLog);
             let liveness = match has_leader {
                 true if is_stuck_voter => Some(false),
                 _ if node == self.node.principal => Some(true),

@@ -12,7 +12,6 @@ use crate::view::View;
 /// banks of a lost site spread over all the others. The leader comes last: if streams overflowed the queue
 /// of its link, its followers would miss Raft's heartbeats and elect another.
 pub(crate) fn list_live_sources(view: &View, rank: usize) -> Vec<Endpoint> {
-    let upload_targets = view.list_upload_targets();
     // A coordinator's link shows no delay until it carries a model, but its site's ingest nodes have been tested.
     let slow_sites = view.list_slow_sites();
     let is_at_slow_site =
@@ -20,11 +19,11 @@ pub(crate) fn list_live_sources(view: &View, rank: usize) -> Vec<Endpoint> {
     let is_healthy = |endpoint: &Endpoint| match endpoint.principal.role {
         Role::Coordinator if Some(endpoint.principal) == view.leader => false,
         Role::Coordinator if is_at_slow_site(endpoint.principal) => false,
-        Role::Coordinator => (view.find_ingest(endpoint.principal))
-            .is_some_and(|own| !own.is_drained && !own.is_slow),
-        _ => upload_targets
-            .iter()
-            .any(|target| target.endpoint == *endpoint),
+        Role::Coordinator => view
+            .get_capabilities(endpoint.principal)
+            .storing
+            .is_healthy(),
+        _ => view.placement.contains(endpoint.principal),
     };
     let live = view.list_registered_ingest();
     let live = live.filter(|endpoint| view.find_live_ingest(endpoint.principal).is_some());

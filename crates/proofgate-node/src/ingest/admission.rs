@@ -6,8 +6,9 @@
 use std::{sync::Arc, time::Duration};
 
 use proofgate_core::{
+    detector::{Cause, Health},
     state::{Attempt, AttemptStatus, ClusterState, Holder, Round},
-    timeouts::{LEADER_CHANGE_TIMEOUT, RETRY_DELAY, STATE_LAG_TIMEOUT},
+    timeouts::{RETRY_DELAY, STATE_LAG_TIMEOUT},
 };
 use proofgate_transport::{Status, call_hedged};
 use rand::seq::SliceRandom;
@@ -26,8 +27,10 @@ const HEDGE_DELAY: Duration = Duration::from_millis(300);
 
 /// Returns whether the round needs the body of `attempt` from its bank: no node that is up can serve it.
 pub(crate) fn needs_upload(round: &Round, attempt: &Attempt, view: &View) -> bool {
-    let is_unusable =
-        |node| view.is_abandoned(node) || view.find_ingest(node).is_some_and(|it| it.is_unreadable);
+    let is_unusable = |node| {
+        view.is_abandoned(node)
+            || view.get_capabilities(node).serving == Health::Down(Cause::UnreadableBodies)
+    };
     round.is_deciding()
         && !round.is_folded(attempt)
         && (attempt.holders.iter()).all(|holder| is_unusable(holder.node))
@@ -124,7 +127,7 @@ impl Ingest {
                     Status::unavailable(format!("cannot read the log: {}", status.message()))
                 }
             };
-            if start.elapsed() >= LEADER_CHANGE_TIMEOUT {
+            if start.elapsed() >= self.get_leader_change_timeout() {
                 return Err(status);
             }
         }
@@ -135,14 +138,15 @@ impl Ingest {
         let mut coordinators = view.coordinators.clone();
         coordinators.shuffle(&mut rand::rng());
         coordinators.sort_by_key(|coordinator| {
-            let ingest = view.find_live_ingest(coordinator.principal);
+            let serving = view.get_capabilities(coordinator.principal).serving;
             let site_count = view
                 .registry
                 .count_sites([self.node.principal, coordinator.principal]);
-            (ingest.is_none_or(|ingest| ingest.is_slow), site_count)
+            (!serving.is_healthy(), site_count)
         });
-        let call =
-            |endpoint| (self.node.client).call(endpoint, request.clone(), LEADER_CHANGE_TIMEOUT);
+        let call = |endpoint| {
+            (self.node.client).call(endpoint, request.clone(), self.get_leader_change_timeout())
+        };
         let attempts: Vec<_> = coordinators.iter().map(call).collect();
         Ok(call_hedged(attempts, 1, HEDGE_DELAY).await?.remove(0))
     }

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{future::join_all, stream};
 use proofgate_core::{
     Body,
+    flow::{CopyContext, TestTransfer},
     timeouts::{HEARTBEAT_INTERVAL, NODE_DOWN_TIMEOUT},
 };
 use proofgate_proto::{
@@ -23,17 +24,12 @@ use crate::leader_connection::ReceivedView;
 
 /// A shorter body crosses any usable link within the delay that makes a node slow.
 const MIN_BODY_BYTES: usize = MIB;
-/// With two late transfers, the sender is the slow end.
-const TESTED_PARTNER_COUNT: usize = 2;
-/// TCP's slow start takes this many round trips for [`MAX_PROBE_BYTES`].
-const SLOW_START_ROUND_TRIP_COUNT: u32 = 10;
 
-/// Returns the length of a test transfer, if large bodies are arriving or are due.
-fn find_test_length(state: &ReceivedView) -> Option<usize> {
+/// Returns the length of a body, if large ones are arriving or are due.
+fn find_body_length(state: &ReceivedView) -> Option<usize> {
     let open = state.rounds.values().filter(|it| it.remaining_ms > 0);
     let body_length = (open.map(|round| Body::get_length(&round.context.parameters))).max()?;
-    let is_due = !state.view.is_quiet;
-    (is_due && body_length >= MIN_BODY_BYTES).then(|| body_length.min(MAX_PROBE_BYTES as usize))
+    (!state.view.is_quiet && body_length >= MIN_BODY_BYTES).then_some(body_length)
 }
 
 impl Ingest {
@@ -42,31 +38,36 @@ impl Ingest {
         loop {
             (states.changed().await).expect("the connection holds the sender");
             let state = states.borrow_and_update().clone();
-            let Some(length) = find_test_length(&state).filter(|_| self.takes_bodies()) else {
+            let Some(body_length) = find_body_length(&state) else {
                 continue;
             };
-            let (view, own) = (&state.view, self.node.principal);
-            let successors = view.to_placement().list_successors(own).into_iter();
-            let tests = successors
-                .filter(|&node| view.registry.count_sites([own, node]) == 2)
-                .take(TESTED_PARTNER_COUNT)
-                .filter(|&node| self.partners.state.lock().get_delay(node).is_none())
-                .filter_map(|node| view.find_endpoint(node))
-                .map(|partner| self.test_link(partner, length));
+            let context = self.create_copy_context(&state);
+            let untested =
+                (self.partners.state.lock()).list_untested(&context, Instant::now().into());
+            let partners = untested
+                .into_iter()
+                .filter_map(|it| state.view.find_endpoint(it));
+            let tests = partners.map(|partner| self.test_link(partner, body_length));
             if join_all(tests).await.iter().any(Result::is_err) {
                 sleep(NODE_DOWN_TIMEOUT).await;
             }
         }
     }
 
-    /// Sends `length` bytes to `partner`, and keeps its delay up to date meanwhile.
-    async fn test_link(&self, partner: Endpoint, length: usize) -> Result<(), Status> {
+    /// Sends `partner` up to `body_length` bytes, and keeps its delay up to date meanwhile.
+    async fn test_link(&self, partner: Endpoint, body_length: usize) -> Result<(), Status> {
         // A new connection shows that the partner is up, and no other call waits behind the transfer.
         let client = Client::new(&self.node.identity, self.node.config.proxy.as_ref());
         client.connect(&partner, NODE_DOWN_TIMEOUT).await?;
         let timeouts = self.leader_connection.get_state().view.get_timeouts();
         let round_trip = client.get_round_trip(&partner).max(timeouts.round_trip);
-        let expected_end = Instant::now() + round_trip * SLOW_START_ROUND_TRIP_COUNT;
+        let length = body_length.min(MAX_PROBE_BYTES as usize);
+        let test = TestTransfer {
+            partner: partner.principal,
+            length,
+            body_length,
+            started_at: Instant::now().into(),
+        };
         let chunks =
             std::iter::repeat_n(Bytes::from_static(&PROBE_CHUNK), length / PROBE_CHUNK.len());
         let mut transfer = pin!(client.upload(
@@ -77,8 +78,17 @@ impl Ingest {
         ));
         loop {
             let result = timeout(HEARTBEAT_INTERVAL / 2, &mut transfer).await;
-            let (delay, now) = (expected_end.elapsed(), Instant::now().into());
-            (self.partners.state.lock()).record_delay(partner.principal, delay, true, now);
+            let received = self.leader_connection.get_state();
+            let context = CopyContext {
+                round_trip,
+                ..self.create_copy_context(&received)
+            };
+            (self.partners.state.lock()).record_test(
+                &context,
+                test,
+                result.is_ok(),
+                Instant::now().into(),
+            );
             if let Ok(result) = result {
                 client.disconnect();
                 return result.map(drop);

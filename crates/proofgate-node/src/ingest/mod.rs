@@ -25,6 +25,7 @@ use std::{
     convert::Infallible,
     path::Path,
     sync::{Arc, OnceLock},
+    time::Duration,
 };
 
 use anyhow::Context;
@@ -229,7 +230,6 @@ impl Ingest {
                 || self.store.is_memory_exhausted(),
             copy_delays,
             write_rate: self.store.get_write_rate(),
-            capacity: self.upload_queue.get_capacity(),
             is_disk_slow: self.store.is_disk_stalled()
                 || self.disk_stall.is_within(PARTNER_DELAY_WINDOW)
                 || (self.replica.get()).is_some_and(|replica| replica.is_disk_slow()),
@@ -237,10 +237,13 @@ impl Ingest {
         }
     }
 
+    fn get_leader_change_timeout(&self) -> Duration {
+        (self.leader_connection.get_state().view.get_timeouts()).compute_leader_change_timeout()
+    }
+
     /// Returns whether banks should upload to this node.
     fn takes_bodies(&self) -> bool {
-        let placement = self.leader_connection.get_state().view.to_placement();
-        placement.list_nodes().any(|it| it == self.node.principal)
+        (self.leader_connection.get_state().view.placement).contains(self.node.principal)
     }
 
     async fn open_round(&self, round: RoundId) -> Result<Arc<RoundBodies>, Status> {

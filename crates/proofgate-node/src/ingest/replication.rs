@@ -142,7 +142,7 @@ impl UploadPlan for CopyPlan {
             self.ingest.leader_connection.get_state(),
             &self.ingest.partners,
         );
-        let (view, context) = (&received.view, self.create_context(&received));
+        let (view, context) = (&received.view, self.ingest.create_copy_context(&received));
         let target = partners.state.lock().choose_partner(
             &context,
             (holders, tried),
@@ -210,24 +210,27 @@ impl UploadPlan for CopyPlan {
         let credited_at = *self.credited_at.lock().entry(target).or_insert(now);
         let age = self.record.get_age(written_bytes).min(now - credited_at);
         let received = self.ingest.leader_connection.get_state();
-        let is_first_copy = self.credited_at.lock().len() < received.view.get_copy_count();
-        self.ingest.partners.state.lock().record_lag(
+        let context = self.ingest.create_copy_context(&received);
+        (self.ingest.partners.state.lock()).record_lag(&context, target, age, now.into());
+        context.should_move(
             target,
-            (age, received.view.get_timeouts().round_trip),
-            || is_first_copy.then(|| self.create_context(&received)),
-            now.into(),
+            &Vec::from_iter(self.credited_at.lock().keys().copied()),
         )
     }
 }
 
-impl CopyPlan {
-    fn create_context<'a>(&self, received: &'a ReceivedView) -> CopyContext<'a> {
+impl Ingest {
+    pub(super) fn create_copy_context<'a>(&self, received: &'a ReceivedView) -> CopyContext<'a> {
         let view = &received.view;
         CopyContext {
-            own: self.ingest.node.principal,
+            own: self.node.principal,
             registry: &view.registry,
-            placement: view.to_placement(),
-            available: Vec::from_iter(view.list_available_ingest().map(|it| it.endpoint.principal)),
+            placement: &view.placement,
+            write_rates: view
+                .list_available_ingest()
+                .map(|it| (it.endpoint.principal, it.write_rate))
+                .collect(),
+            round_trip: view.get_timeouts().round_trip,
             verifier_sites: &received.verifier_sites,
             copy_count: view.get_copy_count(),
         }

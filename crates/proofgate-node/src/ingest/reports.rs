@@ -8,7 +8,7 @@ use proofgate_core::{
     decision::SubmissionBatch,
     encoding::count_bytes,
     state::{BodyReport, BodyReports, Command},
-    timeouts::{LEADER_CHANGE_TIMEOUT, RETRY_DELAY},
+    timeouts::RETRY_DELAY,
 };
 use proofgate_dataplane::body::RoundBodies;
 use proofgate_transport::Status;
@@ -71,13 +71,15 @@ impl Ingest {
                 Some(replica) => log_batches(replica, self.node.principal, request.clone()).await,
                 None => {
                     self.leader_connection
-                        .call_leader(request.clone(), LEADER_CHANGE_TIMEOUT)
+                        .call_leader(request.clone(), self.get_leader_change_timeout())
                         .await
                 }
             };
             match result {
                 Ok(log_index) => return Ok(log_index),
-                Err(_) if start.elapsed() < LEADER_CHANGE_TIMEOUT => sleep(RETRY_DELAY).await,
+                Err(_) if start.elapsed() < self.get_leader_change_timeout() => {
+                    sleep(RETRY_DELAY).await
+                }
                 Err(status) => {
                     let message = format!("cannot reach the leader: {}", status.message());
                     return Err(Status::unavailable(message));

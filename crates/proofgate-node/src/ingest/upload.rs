@@ -310,8 +310,10 @@ impl OpenUpload {
         let view = &ingest.leader_connection.get_state().view;
         let is_needed =
             !upload.unreachable_nodes.is_empty() || bodies.count_entries(self.id.bank) > 0;
-        let is_available =
-            (view.find_ingest(ingest.node.principal)).is_some_and(|it| !it.is_drained);
+        let is_available = view
+            .get_capabilities(ingest.node.principal)
+            .storing
+            .is_usable();
         (is_needed && is_available) || ingest.takes_bodies()
     }
 

@@ -57,10 +57,6 @@ impl UploadQueue {
         self.state.lock().admission.get_backlog().is_some()
     }
 
-    pub fn get_capacity(&self) -> Option<u32> {
-        (self.state.lock().admission).get_capacity(Instant::now().into())
-    }
-
     fn update_state(&self, update: impl FnOnce(&mut State)) {
         let state = &mut *self.state.lock();
         update(state);
@@ -81,7 +77,7 @@ impl Ingest {
             while self.transfers.count_open() > 0 {
                 let start = Instant::now();
                 let load = self.measure_load().await;
-                queue.update_state(|it| it.admission.adjust_limit(load, Instant::now().into()));
+                queue.update_state(|it| it.admission.adjust_limit(load));
                 let backlog = queue.state.lock().admission.get_backlog();
                 tracing::debug!(?load, ?backlog, "measured the load");
                 match backlog {
@@ -89,7 +85,7 @@ impl Ingest {
                     Some((bottleneck, waiting_count)) => {
                         let message = format!(
                             "{waiting_count} uploads wait for this node's {bottleneck}, which is saturated at {} MB/s of bodies",
-                            load.write_rate / 1_000_000
+                            self.store.get_write_rate() / 1_000_000
                         );
                         self.node.monitor.raise_alarm("ingest_saturated", message);
                         reported_at = start;
@@ -115,7 +111,7 @@ impl Ingest {
         NodeLoad {
             round_trip: start.elapsed(),
             write_time: self.store.take_write_time(),
-            write_rate: self.store.get_write_rate(),
+            copy_delay: (self.partners.state.lock()).get_current_lag(Instant::now().into()),
         }
     }
 }

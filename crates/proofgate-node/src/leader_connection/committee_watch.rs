@@ -73,7 +73,8 @@ impl LeaderConnection {
         let coordinators = self.list_coordinators();
         let calls = coordinators.iter().map(async |endpoint| {
             let request = GetCommitteeChanges(committee.version);
-            let call = self.node.client.call(endpoint, request, HEARTBEAT_TIMEOUT);
+            let call_timeout = self.get_state().view.get_heartbeat_timeout();
+            let call = self.node.client.call(endpoint, request, call_timeout);
             let id = CoordinatorId(endpoint.principal.id);
             (id, self.delays.measure_call(id, call).await)
         });

@@ -221,16 +221,10 @@ mod tests {
             },
             incarnation: 0,
             upload_count: 0,
-            copy_delays: Vec::new(),
             write_rate: 0,
-            capacity: None,
             silent_ms: 0,
-            is_drained: false,
-            is_slow: false,
+            capabilities: Default::default(),
             raft_id: None,
-            is_log_stuck: false,
-            is_record_failing: false,
-            is_unreadable: false,
         };
         let fetcher = Fetcher {
             node: &create_node(holder),

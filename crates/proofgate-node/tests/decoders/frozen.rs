@@ -97,6 +97,8 @@ const RETIRED: &[&str] = &[
     "ReadProof.round = 1:",
     "ReportVerdicts.round = 1:",
     "SumRange.round = 1:",
+    "IngestView.copy_delays ",
+    "IngestView.is_drained ",
     "View.announcement ",
     "View.certified_count ",
     "View.public_blobs ",

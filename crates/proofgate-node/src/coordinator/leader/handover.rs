@@ -1,52 +1,39 @@
-//! Gives up leadership when this coordinator is much slower than the others, or they cannot call it.
+//! Acts on the failure detector's result: it resigns when [`Handover`] says so, and raises the alarms of [`DegradedNodes`].
 
 use std::{convert::Infallible, sync::Arc};
 
 use proofgate_core::{
-    Committee,
-    responsiveness::Handover,
-    timeouts::{HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT},
+    detector::{DegradedNodes, Handover},
+    timeouts::HEARTBEAT_INTERVAL,
 };
 use tokio::time::{Instant, sleep};
 
 use super::Leader;
-use crate::view::View;
 
 impl Leader {
     /// It builds the view itself, because a leader with a backlog loses its lease and answers no heartbeat.
     pub(super) async fn hand_over_when_slow(self: Arc<Self>) -> Infallible {
-        let coordinator = &self.coordinator;
-        let (mut handover, origin) = (Handover::default(), Instant::now());
-        let mut reachable_at = origin;
+        let (node, replica) = (&self.coordinator.node, &self.coordinator.replica);
+        let (mut handover, mut degraded) = (Handover::default(), DegradedNodes::default());
+        let origin = Instant::now();
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
-            let view = self.build_view();
-            if !self.is_unreachable(&view) {
-                reachable_at = Instant::now();
+            let (view, now) = (self.build_view(), origin.elapsed());
+            let nodes = view
+                .ingest
+                .iter()
+                .map(|it| (it.endpoint.principal, it.capabilities));
+            if let Some(message) = degraded.step(nodes, now) {
+                node.monitor.raise_alarm("node_degraded", message);
             }
-            let is_slow = view.is_slow_minority(coordinator.node.principal);
-            if handover.step(is_slow, origin.elapsed()) {
-                tracing::warn!("resigning: this coordinator is much slower than the others");
-            } else if reachable_at.elapsed() >= NODE_LOST_TIMEOUT {
-                tracing::warn!(
-                    "resigning: a majority answers this coordinator, but cannot call it"
-                );
-            } else {
-                continue;
+            let voters = replica.list_voters().into_values();
+            let voters = Vec::from_iter(voters.map(|id| view.get_capabilities(id.into())));
+            let own = view.get_capabilities(node.principal);
+            if let Some(cause) = handover.step((own, &voters), replica.has_quorum(), now) {
+                tracing::warn!("resigning: {cause}");
+                replica.resign().await;
+                handover = Handover::new(origin.elapsed());
             }
-            coordinator.replica.resign().await;
-            reachable_at = Instant::now();
         }
-    }
-
-    /// Returns whether a majority of the voters answers this leader, and no majority sends it heartbeats.
-    ///
-    /// Relays make reachability transitive. So a leader outside a connected majority either reaches none of its
-    /// members, which then elect another, or all of them, and then it has a quorum.
-    fn is_unreachable(&self, view: &View) -> bool {
-        let voters = self.coordinator.replica.list_voters();
-        let callers = (voters.values()).filter(|&&id| view.find_live_ingest(id.into()).is_some());
-        self.coordinator.replica.has_quorum()
-            && callers.count() < Committee::compute_majority(voters.len())
     }
 }

@@ -51,9 +51,8 @@ pub(super) async fn handle_heartbeat(
         .lock()
         .record_heartbeat(peer.principal, heartbeat);
     let mut view = leader.build_view();
-    if view.is_quiet {
-        leader.pool.lock().expect_quiet_interval(peer.principal);
-    } else if peer.principal != leader.coordinator.node.principal {
+    leader.pool.lock().expect_heartbeat(peer.principal, &view);
+    if !view.is_quiet && peer.principal != leader.coordinator.node.principal {
         leader.coordinator.leader_connection.end_quiet_interval();
     }
     if failpoint::trigger("false_view") {

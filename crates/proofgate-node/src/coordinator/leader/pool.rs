@@ -54,9 +54,6 @@ impl Pool {
             let load = IngestLoad {
                 address: Some(ingest.endpoint.address.clone()),
                 upload_count: ingest.upload_count,
-                copy_delays: ingest.copy_delays.clone(),
-                write_rate: ingest.write_rate,
-                capacity: ingest.capacity,
                 ..IngestLoad::default()
             };
             let heartbeat = Heartbeat {
@@ -101,6 +98,9 @@ impl Pool {
     pub fn record_heartbeat(&mut self, node: Principal, mut heartbeat: Heartbeat) {
         heartbeat.alarms.truncate(MAX_ALARMS_PER_NODE);
         heartbeat.coordinator_delays.truncate(MAX_DELAYS_PER_NODE);
+        if let Some(load) = &mut heartbeat.ingest {
+            load.copy_delays.truncate(MAX_DELAYS_PER_NODE);
+        }
         for alarm in &mut heartbeat.alarms {
             alarm.node = node;
             for text in [&mut alarm.kind, &mut alarm.message]
@@ -122,39 +122,35 @@ impl Pool {
             .retain(|_, (silent_since, _)| silent_since.elapsed() < FORGET_AFTER);
     }
 
-    /// Starts the silence of `node` later, since it has been told that the cluster is quiet.
-    pub fn expect_quiet_interval(&mut self, node: Principal) {
+    /// Starts the silence of `node` when its next heartbeat is due, which is later if `view` is quiet or has long queues.
+    pub fn expect_heartbeat(&mut self, node: Principal, view: &View) {
+        let pause = (QUIET_HEARTBEAT_INTERVAL - HEARTBEAT_INTERVAL) * u32::from(view.is_quiet);
         for kind in [Kind::Ingest, Kind::Verifier] {
             if let Some((silent_since, _)) = self.nodes.get_mut(&(node, kind)) {
-                *silent_since = Instant::now() + (QUIET_HEARTBEAT_INTERVAL - HEARTBEAT_INTERVAL);
+                *silent_since = Instant::now() + pause + view.get_silence_allowance();
             }
         }
     }
 
-    pub(super) fn list_ingest_roles(
-        &self,
-        view: &View,
-        upload_targets: &[Principal],
-    ) -> impl Iterator<Item = NodeHealth> {
-        let (nodes, placement) = (self.nodes.iter(), view.to_placement());
-        nodes.filter_map(move |(&(node, _), (silent_since, heartbeat))| {
-            let load = heartbeat.ingest.as_ref()?;
-            Some(NodeHealth {
-                node,
-                incarnation: heartbeat.incarnation,
-                silence: silent_since.elapsed(),
-                is_overloaded: heartbeat.is_overloaded,
-                is_slow: view.find_ingest(node).is_some_and(|it| it.is_slow),
-                is_left_out: placement.is_slow(node),
-                is_backlogged: load.is_backlogged,
-                is_drained: view.find_ingest(node).is_some_and(|it| it.is_drained),
-                is_upload_target: upload_targets.contains(&node),
-                uploads: load.uploads.clone(),
-                closed_uploads: load.closed_uploads.clone(),
-                completed_upload_count: load.completed_upload_count,
-                bank_polls: load.bank_polls.clone(),
+    pub(super) fn list_ingest_roles(&self, view: &View) -> impl Iterator<Item = NodeHealth> {
+        self.nodes
+            .iter()
+            .filter_map(move |(&(node, _), (silent_since, heartbeat))| {
+                let load = heartbeat.ingest.as_ref()?;
+                Some(NodeHealth {
+                    node,
+                    incarnation: heartbeat.incarnation,
+                    silence: silent_since.elapsed(),
+                    is_overloaded: heartbeat.is_overloaded,
+                    capabilities: view.find_ingest(node)?.capabilities,
+                    is_backlogged: load.is_backlogged,
+                    is_upload_target: view.placement.contains(node),
+                    uploads: load.uploads.clone(),
+                    closed_uploads: load.closed_uploads.clone(),
+                    completed_upload_count: load.completed_upload_count,
+                    bank_polls: load.bank_polls.clone(),
+                })
             })
-        })
     }
 }
 
@@ -183,9 +179,8 @@ mod tests {
                 ..Heartbeat::default()
             };
             pool.record_heartbeat(Principal { role, id: 1 }, heartbeat);
-            let is_backlogged = pool
-                .list_ingest_roles(&View::default(), &[])
-                .any(|node| node.is_backlogged);
+            let mut loads = pool.nodes.values().filter_map(|it| it.1.ingest.as_ref());
+            let is_backlogged = loads.any(|load| load.is_backlogged);
             assert_eq!(is_backlogged, expected, "{role:?}");
         }
     }

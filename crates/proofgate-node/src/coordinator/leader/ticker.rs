@@ -9,6 +9,7 @@ use proofgate_core::{
         DriverAction, DriverEvent, FlushReply, RoundAlarm, RoundDriver, RoundWait,
         find_opening_stall,
     },
+    detector::{Capabilities, Cause},
     state::{ClusterState, Command, Round, RoundCommand},
     timeouts::{RETRY_DELAY, STALL_ALARM_TIMEOUT},
 };
@@ -72,7 +73,13 @@ impl Leader {
                 stepped_at = Instant::now();
                 for node in &mut health.nodes {
                     node.silence = Duration::ZERO;
-                    (node.is_overloaded, node.is_slow, node.is_left_out) = (false, false, false);
+                    node.is_overloaded = false;
+                    // These causes do not follow from the machine's load.
+                    let cause = node.capabilities.storing.get_cause();
+                    let cause = cause.filter(|it| {
+                        matches!(it, Cause::Drained | Cause::FailingStorage | Cause::StuckLog)
+                    });
+                    node.capabilities = Capabilities::from_causes(cause);
                 }
             }
             let step = |round: &Round| {

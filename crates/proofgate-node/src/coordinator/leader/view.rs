@@ -3,9 +3,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use proofgate_core::{
-    CoordinatorId, Role,
+    Role,
     closing::{ClusterHealth, RoundWait},
-    responsiveness::CoordinatorDelays,
+    detector::{Cause, Observation, assess_nodes},
     state::ClusterState,
     timeouts::{QUIET_MARGIN, Timeouts},
 };
@@ -81,20 +81,72 @@ impl Leader {
             round_trip_ms: Timeouts::compute_commit_round_trip_ms(
                 self.coordinator.replica.get_commit_duration(),
             ),
+            commit_timeout_ms: self.coordinator.replica.get_commit_timeout().as_millis() as u32,
             leader_uptime_ms: get_elapsed_ms(pool.started_at),
             exclusions_version: state.get_exclusions_version(),
             ..View::default()
         };
-        let live = (pool.nodes.iter())
-            .filter(|(_, (silent_since, _))| is_up(get_elapsed_ms(*silent_since)));
-        let reports =
-            live.map(|((node, _), (_, heartbeat))| (*node, &heartbeat.coordinator_delays[..]));
-        let delays = CoordinatorDelays::combine(&state.registry, reports);
-        for (&(node, kind), (silent_since, heartbeat)) in pool
-            .nodes
-            .iter()
-            .filter(|((node, _), _)| !exclusions.revoked_principals.contains(node))
-        {
+        let listed = (pool.nodes.iter())
+            .filter(|((node, _), _)| !exclusions.revoked_principals.contains(node));
+        // A coordinator's second entry is that of its fallback verifier.
+        let processes = (listed.clone())
+            .filter(|((node, kind), _)| *kind == Kind::Ingest || node.role == Role::Verifier);
+        let observations = processes.map(|(&(node, _), (silent_since, heartbeat))| {
+            let load = heartbeat.ingest.as_ref();
+            let raft_id = load
+                .and_then(|it| it.raft_id)
+                .filter(|_| node.role == Role::Coordinator);
+            let is_unreadable =
+                pool.unreadable_holders.contains(&node) || unverified_holders.contains(&node);
+            let faults = [
+                (Cause::Drained, exclusions.drained_nodes.contains(&node)),
+                (
+                    Cause::NoVote,
+                    raft_id.is_none_or(|id| !view.voters.contains(&id)),
+                ),
+                (
+                    Cause::StuckLog,
+                    raft_id.is_some_and(|id| !replicating_disks.contains(&id)),
+                ),
+                (Cause::UnwritableRecord, heartbeat.is_record_failing),
+                (
+                    Cause::FailingStorage,
+                    load.is_some_and(|it| it.is_disk_failing),
+                ),
+                (Cause::UnreadableBodies, is_unreadable),
+                (Cause::SlowDisk, load.is_some_and(|it| it.is_disk_slow)),
+            ];
+            Observation {
+                node,
+                silence: silent_since.elapsed(),
+                faults: Vec::from_iter(faults.into_iter().filter_map(|it| it.1.then_some(it.0))),
+                poll_delays: &heartbeat.coordinator_delays,
+                copy_delays: load.map_or(&[], |it| &it.copy_delays),
+            }
+        });
+        // An ingest node without an address cannot be called.
+        let is_callable = |it: &Observation| {
+            let load = pool
+                .nodes
+                .get(&(it.node, Kind::Ingest))
+                .and_then(|it| it.1.ingest.as_ref());
+            load.is_none_or(|it| it.address.is_some())
+                || view
+                    .coordinators
+                    .iter()
+                    .any(|member| member.principal == it.node)
+        };
+        let observations = Vec::from_iter(observations.filter(is_callable));
+        let uptime = pool.started_at.elapsed();
+        let assessment = assess_nodes(
+            &observations,
+            &state.registry,
+            view.get_copy_count(),
+            uptime,
+        );
+        view.placement = assessment.placement;
+        view.queueing_delay_ms = assessment.queueing_delay.as_millis() as u32;
+        for (&(node, kind), (silent_since, heartbeat)) in listed {
             let silent_ms = get_elapsed_ms(*silent_since);
             let alarms = heartbeat.alarms.iter().map(|alarm| Alarm {
                 age_s: alarm.age_s.saturating_add((silent_ms / 1_000) as u32),
@@ -122,31 +174,14 @@ impl Leader {
                             address,
                         })
                     });
-                    let raft_id = load.raft_id.filter(|_| node.role == Role::Coordinator);
-                    let is_log_stuck = raft_id.is_some_and(|id| !replicating_disks.contains(&id));
-                    let is_unreadable = pool.unreadable_holders.contains(&node)
-                        || unverified_holders.contains(&node);
-                    let is_drained = !is_registered
-                        || is_log_stuck
-                        || exclusions.drained_nodes.contains(&node)
-                        || load.is_disk_failing;
                     view.ingest.extend(endpoint.map(|endpoint| IngestView {
                         endpoint,
                         incarnation: heartbeat.incarnation,
                         upload_count: load.upload_count,
-                        copy_delays: load.copy_delays.clone(),
                         write_rate: load.write_rate,
-                        capacity: load.capacity,
                         silent_ms,
-                        is_drained,
-                        raft_id,
-                        is_log_stuck,
-                        is_record_failing: heartbeat.is_record_failing,
-                        is_unreadable,
-                        is_slow: load.is_disk_slow
-                            || is_log_stuck
-                            || (node.role == Role::Coordinator
-                                && delays.is_slow(CoordinatorId(node.id))),
+                        capabilities: assessment.nodes[&node],
+                        raft_id: load.raft_id.filter(|_| node.role == Role::Coordinator),
                     }));
                 }
                 _ if node.role == Role::Verifier => view.verifiers.push((node, silent_ms)),
@@ -171,9 +206,6 @@ impl Leader {
     /// Describes the ingest roles that the view lists.
     pub(super) fn build_health(&self) -> ClusterHealth {
         let view = self.build_view();
-        let targets: Vec<_> = (view.list_upload_targets().iter())
-            .map(|target| target.endpoint.principal)
-            .collect();
         let pool = self.pool.lock();
         // A certificate alone lets a node send heartbeats, so it must not affect any timer of a round.
         let is_registered = |node| {
@@ -181,16 +213,13 @@ impl Leader {
                 || (view.coordinators.iter()).any(|member| member.principal == node)
         };
         let listed = pool
-            .list_ingest_roles(&view, &targets)
-            .filter(|health| view.find_ingest(health.node).is_some() && is_registered(health.node));
+            .list_ingest_roles(&view)
+            .filter(|health| is_registered(health.node));
         ClusterHealth {
-            timeouts: Timeouts {
-                commit: self.coordinator.replica.get_commit_timeout(),
-                ..view.get_timeouts()
-            },
+            timeouts: view.get_timeouts(),
             nodes: listed.collect(),
             unlisted_silence: pool.started_at.elapsed(),
-            can_store_bodies: view.can_store_body_on(&targets),
+            can_store_bodies: view.can_store_bodies(),
         }
     }
 }

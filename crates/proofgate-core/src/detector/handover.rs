@@ -1,0 +1,70 @@
+//! Decides when a leader resigns.
+
+use std::time::Duration;
+
+use super::{Capabilities, Cause, Health};
+use crate::{
+    Committee,
+    timeouts::{HANDOVER_DELAY, MIN_LEADERSHIP_DURATION, NODE_LOST_TIMEOUT},
+};
+
+/// Why a leader resigns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::Display)]
+pub enum HandoverCause {
+    /// A healthy majority can do without it.
+    #[strum(to_string = "this coordinator is much slower than the others")]
+    Slow,
+    /// Relays make reachability transitive. So a leader outside a connected majority either reaches none of its
+    /// members, which then elect another, or all of them, and then it has a quorum.
+    #[strum(to_string = "a majority answers this coordinator, but cannot call it")]
+    Unreachable,
+}
+
+/// Returns whether a coordinator with the capabilities `own` is slow, while a majority of `members` is healthy.
+pub fn is_slow_minority(own: Capabilities, members: &[Capabilities]) -> bool {
+    let healthy = members.iter().filter(|it| it.voting.is_healthy());
+    own.is_lagging() && healthy.count() >= Committee::compute_majority(members.len())
+}
+
+/// The state of one leader. Times count from its election.
+#[derive(Default)]
+pub struct Handover {
+    /// When it was last not in a slow minority.
+    timely_at: Duration,
+    /// When a majority last called it, or did not answer it.
+    reachable_at: Duration,
+}
+
+impl Handover {
+    /// Starts again at `now`, for a leader that is still in office after it has resigned.
+    pub fn new(now: Duration) -> Self {
+        Self {
+            timely_at: now,
+            reachable_at: now,
+        }
+    }
+
+    /// Returns why the leader with the capabilities `own` should resign at `now`. It is one of `voters`.
+    pub fn step(
+        &mut self,
+        (own, voters): (Capabilities, &[Capabilities]),
+        has_quorum: bool,
+        now: Duration,
+    ) -> Option<HandoverCause> {
+        let is_caller = |it: &&Capabilities| {
+            !matches!(it.voting, Health::Unknown | Health::Down(Cause::Silent))
+        };
+        let caller_count = voters.iter().filter(is_caller).count();
+        if !has_quorum || caller_count >= Committee::compute_majority(voters.len()) {
+            self.reachable_at = now;
+        }
+        if !is_slow_minority(own, voters) {
+            self.timely_at = now;
+        }
+        if now > (self.timely_at + HANDOVER_DELAY).max(MIN_LEADERSHIP_DURATION) {
+            Some(HandoverCause::Slow)
+        } else {
+            (now >= self.reachable_at + NODE_LOST_TIMEOUT).then_some(HandoverCause::Unreachable)
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! The failure detector: a pure function from what the leader observes to the health of each node, and to the placement.
+//!
+//! It has three kinds of evidence. A node that is silent is down. A fault that a node or the leader sees directly has a
+//! fixed effect. And a node is degraded if it is the slow end of paths that are much later than the others.
+
+mod alarms;
+mod handover;
+mod health;
+mod paths;
+mod placement;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use self::paths::{Path, find_slow_ends, find_usual_delay};
+pub use self::{
+    alarms::DegradedNodes,
+    handover::{Handover, HandoverCause, is_slow_minority},
+    health::{Capabilities, Cause, Health},
+    placement::Placement,
+};
+use crate::{
+    CoordinatorId, NodeRegistry, Principal, Role,
+    timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY},
+};
+
+/// What the leader knows of one process.
+#[derive(Clone, Debug)]
+pub struct Observation<'a> {
+    /// The node.
+    pub node: Principal,
+    /// The time since its latest heartbeat, which holds the measurements below.
+    pub silence: Duration,
+    /// What it has reported of itself, and what the leader has seen of it.
+    pub faults: Vec<Cause>,
+    /// The milliseconds by which each coordinator has answered it later than usual.
+    pub poll_delays: &'a [(CoordinatorId, u32)],
+    /// The milliseconds by which each partner would be late with a body.
+    pub copy_delays: &'a [(Principal, u32)],
+}
+
+/// The result of the detector.
+#[derive(Clone, Debug, Default)]
+pub struct Assessment {
+    /// The health of each observed node.
+    pub nodes: BTreeMap<Principal, Capabilities>,
+    /// The nodes that take new bodies.
+    pub placement: Placement,
+    /// The time that a message usually waits in queues. That much of a silence shows no failure.
+    pub queueing_delay: Duration,
+}
+
+/// Returns whether a leader that took over `leader_uptime` ago has yet to learn if a node is up. `silence` is
+/// `None` for a node that it does not list. One that was down at the takeover stays down.
+pub fn is_node_unknown(silence: Option<Duration>, leader_uptime: Duration) -> bool {
+    let inherited_silence = silence.unwrap_or(leader_uptime).checked_sub(leader_uptime);
+    leader_uptime < NODE_LOST_TIMEOUT && inherited_silence.is_some_and(|it| it < NODE_DOWN_TIMEOUT)
+}
+
+/// Assesses the nodes of `observations`, for bodies with `copy_count` copies.
+pub fn assess_nodes(
+    observations: &[Observation],
+    registry: &NodeRegistry,
+    copy_count: usize,
+    leader_uptime: Duration,
+) -> Assessment {
+    let live = Vec::from_iter((observations.iter()).filter(|it| it.silence < NODE_DOWN_TIMEOUT));
+    let polls = list_paths(&live, registry, |it| it.poll_delays);
+    // One site alone must not be able to depose a leader.
+    let late_nodes = find_slow_ends(&polls, SLOW_COORDINATOR_DELAY, 2);
+    let copies = list_paths(&live, registry, |it| it.copy_delays);
+    let slow_nodes = find_slow_ends(&copies, SLOW_COPY_DELAY, 1);
+    let assess_node = |observation: &Observation| {
+        let (node, is_silent) = (observation.node, observation.silence >= NODE_DOWN_TIMEOUT);
+        if is_silent && is_node_unknown(Some(observation.silence), leader_uptime) {
+            return (node, Capabilities::UNKNOWN);
+        }
+        let is_coordinator = node.role == Role::Coordinator;
+        let inferred = [
+            (Cause::Silent, is_silent),
+            (Cause::Drained, registry.get_site(node).is_none()),
+            (Cause::NoVote, !is_coordinator),
+            (
+                Cause::LateAnswers,
+                is_coordinator && late_nodes.contains(&node),
+            ),
+            (Cause::SlowTransfers, slow_nodes.contains(&node)),
+        ];
+        let inferred = inferred.into_iter().filter_map(|it| it.1.then_some(it.0));
+        let causes = inferred.chain(observation.faults.iter().copied());
+        (node, Capabilities::from_causes(causes))
+    };
+    let nodes = BTreeMap::from_iter(observations.iter().map(assess_node));
+    let candidates = (nodes.iter())
+        .filter(|(node, it)| node.role != Role::Verifier && it.storing.is_usable())
+        .filter_map(|(&node, it)| Some((node, registry.get_site(node)?, it.storing)));
+    Assessment {
+        placement: Placement::new(candidates.collect(), copy_count),
+        nodes,
+        queueing_delay: find_usual_delay(&polls),
+    }
+}
+
+/// Lists the paths between the `live` nodes of different sites.
+fn list_paths<'a, Peer: Copy + Into<Principal> + 'a>(
+    live: &[&Observation<'a>],
+    registry: &NodeRegistry,
+    get_delays: impl Fn(&Observation<'a>) -> &'a [(Peer, u32)],
+) -> Vec<Path> {
+    let get_site = |it: &&Observation| Some((it.node, registry.get_site(it.node)?));
+    let sites = BTreeMap::from_iter(live.iter().filter_map(get_site));
+    let to_end = |node| Some((node, *sites.get(&node)?));
+    let mut paths = BTreeMap::new();
+    for observation in live {
+        for &(peer, delay_ms) in get_delays(observation) {
+            let ends = to_end(observation.node).zip(to_end(peer.into()));
+            let ends = ends.filter(|(own, peer)| own.1 != peer.1);
+            paths.extend(ends.map(|ends| (ends, Duration::from_millis(delay_ms.into()))));
+        }
+    }
+    let to_path = |(ends, delay): ((_, _), _)| Path {
+        ends: ends.into(),
+        delay,
+    };
+    paths.into_iter().map(to_path).collect()
+}
+
+#[cfg(test)]
+mod tests;

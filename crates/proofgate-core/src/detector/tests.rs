@@ -1,0 +1,228 @@
+use super::*;
+use crate::{BankId, PublicKey, Registration, SiteId, timeouts::*};
+
+/// The poll delays and the copy delays of one node.
+type Measurements = (Vec<(CoordinatorId, u32)>, Vec<(Principal, u32)>);
+
+/// Four coordinators and some ingest nodes, each at the site of its id modulo `site_count`.
+struct Nodes {
+    site_count: u32,
+    nodes: BTreeMap<Principal, Measurements>,
+}
+
+fn get_ingest(id: u32) -> Principal {
+    Principal::new(Role::Ingest, id)
+}
+
+fn get_coordinator(id: u32) -> Principal {
+    Principal::new(Role::Coordinator, id)
+}
+
+impl Nodes {
+    fn new(ingest_count: u32, site_count: u32) -> Self {
+        let nodes = (0..4)
+            .map(get_coordinator)
+            .chain((0..ingest_count).map(get_ingest));
+        let nodes = nodes.map(|node| (node, Default::default())).collect();
+        Self { site_count, nodes }
+    }
+
+    fn set_copy_delays(&mut self, sender: u32, receivers: &[u32], delay_ms: u32) {
+        let delays = receivers.iter().map(|&id| (get_ingest(id), delay_ms));
+        self.nodes
+            .get_mut(&get_ingest(sender))
+            .unwrap()
+            .1
+            .extend(delays);
+    }
+
+    fn assess(&self) -> Assessment {
+        let register = |&node: &Principal| {
+            let site_count = if node.role == Role::Ingest {
+                self.site_count
+            } else {
+                4
+            };
+            let (key, site) = (PublicKey([0; 32]), SiteId(node.id % site_count));
+            (node, Registration { key, site })
+        };
+        let observations = self.nodes.iter().map(|(&node, it)| Observation {
+            node,
+            silence: Duration::ZERO,
+            faults: Vec::new(),
+            poll_delays: &it.0,
+            copy_delays: &it.1,
+        });
+        let registry = self.nodes.keys().map(register).collect();
+        assess_nodes(&Vec::from_iter(observations), &registry, 2, Duration::MAX)
+    }
+
+    fn list_ejected_ids(&self) -> Vec<u32> {
+        Vec::from_iter(self.assess().placement.ejected.iter().map(|it| it.id))
+    }
+}
+
+fn count_occurrences(nodes: impl Iterator<Item = Principal>) -> Vec<usize> {
+    let mut counts = BTreeMap::new();
+    nodes.for_each(|node| *counts.entry(node).or_insert(0) += 1);
+    counts.into_values().collect()
+}
+
+#[test]
+fn banks_and_copies_are_spread_evenly_over_different_sites() {
+    let placement = Nodes::new(12, 4).assess().placement;
+    for id_step in [1, 12, 100] {
+        let lists: Vec<_> = (0..3_000)
+            .map(|index| placement.list_targets(BankId(index * id_step)))
+            .collect();
+        assert!(lists.iter().all(|list| list[0].id % 4 != list[1].id % 4));
+        let first_counts = count_occurrences(lists.iter().map(|list| list[0]));
+        assert!(first_counts.iter().all(|count| (240..=260).contains(count)));
+        let of_one_node = lists.iter().filter(|list| list[0] == get_ingest(0));
+        assert_eq!(count_occurrences(of_one_node.map(|list| list[1])).len(), 9);
+    }
+    let find_partner = |id| {
+        let partner = placement.list_successors(get_ingest(id))[0];
+        assert_ne!(partner.id % 4, id % 4);
+        partner
+    };
+    assert_eq!(count_occurrences((0..12).map(find_partner)), [1; 12]);
+}
+
+#[test]
+fn coordinators_take_bodies_when_ingest_nodes_lack_a_spare_or_a_second_site() {
+    for (ingest_count, site_count, expected_count) in [(3, 3, 3), (2, 2, 6), (6, 1, 10)] {
+        let placement = Nodes::new(ingest_count, site_count).assess().placement;
+        assert_eq!(placement.list_nodes().count(), expected_count);
+    }
+}
+
+#[test]
+fn only_the_slow_end_of_a_late_copy_is_ejected() {
+    let list_slow_ids = |late_copies: &[(u32, &[u32])]| {
+        let mut nodes = Nodes::new(8, 4);
+        for sender in 0..8 {
+            match late_copies.iter().find(|it| it.0 == sender) {
+                Some((_, receivers)) => nodes.set_copy_delays(sender, receivers, 3_000),
+                None => nodes.set_copy_delays(sender, &[[7, 6][sender as usize % 2]], 0),
+            }
+        }
+        nodes.list_ejected_ids()
+    };
+    assert_eq!(list_slow_ids(&[(0, &[1])]), [1]);
+    assert_eq!(list_slow_ids(&[(0, &[1]), (1, &[2])]), [1]);
+    assert_eq!(list_slow_ids(&[(0, &[1, 2])]), [0]);
+    assert_eq!(
+        list_slow_ids(&[(0, &[1, 5]), (2, &[1, 5]), (1, &[3])]),
+        [1, 5]
+    );
+    // Node 4 is late for two slow senders, and node 1 finds two slow receivers.
+    let neighbors: [(_, &[_]); 4] = [(0, &[2]), (1, &[2, 3]), (2, &[3, 4]), (3, &[4, 5])];
+    assert_eq!(list_slow_ids(&neighbors), [2, 3]);
+    let saturated: [(_, &[_]); 5] = [(0, &[1]), (1, &[2]), (3, &[4]), (4, &[5]), (6, &[7])];
+    assert!(list_slow_ids(&saturated).is_empty());
+}
+
+/// Each row holds what the coordinator of one site has measured.
+fn list_lagging_ids(rows: [[u32; 4]; 4]) -> Vec<u32> {
+    let mut nodes = Nodes::new(0, 4);
+    for (node, row) in nodes.nodes.values_mut().zip(rows) {
+        node.0 = (0..).map(CoordinatorId).zip(row).collect();
+    }
+    let nodes = nodes.assess().nodes.into_iter();
+    Vec::from_iter(nodes.filter_map(|(node, it)| it.is_lagging().then_some(node.id)))
+}
+
+#[test]
+fn only_the_coordinator_behind_the_full_link_is_slow() {
+    let late_first = [900, 0, 0, 0];
+    assert_eq!(
+        list_lagging_ids([[900; 4], late_first, late_first, late_first]),
+        [0]
+    );
+    assert!(list_lagging_ids([[0; 4], late_first, [0; 4], [0; 4]]).is_empty());
+    assert!(list_lagging_ids([[900, 400, 400, 400]; 4]).is_empty());
+}
+
+#[test]
+fn coordinator_whose_own_calls_queue_is_slow() {
+    assert_eq!(
+        list_lagging_ids([[0, 900, 900, 900], [0; 4], [0; 4], [0; 4]]),
+        [0]
+    );
+    assert_eq!(list_lagging_ids([[0, 0, 900, 900]; 4]), [2, 3]);
+}
+
+#[test]
+fn each_capability_reports_its_worst_cause() {
+    use Cause::*;
+    let expected = Capabilities {
+        voting: Health::Degraded(SlowDisk),
+        storing: Health::Down(Drained),
+        serving: Health::Down(UnreadableBodies),
+    };
+    let causes = [
+        SlowTransfers,
+        UnreadableBodies,
+        LateAnswers,
+        Drained,
+        SlowDisk,
+    ];
+    assert_eq!(Capabilities::from_causes(causes), expected);
+}
+
+#[test]
+fn leader_hands_over_only_if_it_stays_slow_beside_a_healthy_majority() {
+    let (healthy, slow) = (
+        Capabilities::default(),
+        Capabilities::from_causes([Cause::SlowDisk]),
+    );
+    for (follower, expected) in [(healthy, Some(HandoverCause::Slow)), (slow, None)] {
+        let mut handover = Handover::default();
+        let mut step = |own, half_count| {
+            let now = MIN_LEADERSHIP_DURATION + HANDOVER_DELAY / 2 * half_count;
+            handover.step((own, &[own, healthy, follower]), true, now)
+        };
+        assert_eq!([step(slow, 0), step(healthy, 1), step(slow, 2)], [None; 3]);
+        assert_eq!(step(slow, 4), expected);
+    }
+}
+
+#[test]
+fn leader_that_a_majority_answers_but_cannot_call_resigns() {
+    let (own, silent) = (
+        Capabilities::default(),
+        Capabilities::from_causes([Cause::Silent]),
+    );
+    for (has_quorum, expected) in [(true, Some(HandoverCause::Unreachable)), (false, None)] {
+        let mut handover = Handover::default();
+        let mut step = |now| handover.step((own, &[own, silent, silent]), has_quorum, now);
+        assert_eq!(
+            [step(NODE_DOWN_TIMEOUT), step(NODE_LOST_TIMEOUT)],
+            [None, expected]
+        );
+    }
+}
+
+#[test]
+fn alarm_names_a_node_that_stays_degraded_for_longer_than_one_measurement() {
+    let (mut nodes, slow) = (
+        DegradedNodes::default(),
+        Capabilities::from_causes([Cause::SlowTransfers]),
+    );
+    let mut step = |seconds| {
+        let transient = if seconds % 60 < 31 {
+            slow
+        } else {
+            Capabilities::default()
+        };
+        let capabilities = [(get_ingest(1), transient), (get_ingest(2), slow)];
+        let message = nodes.step(capabilities.into_iter(), Duration::from_secs(seconds))?;
+        assert_eq!(
+            message,
+            "the other nodes take the work of ingest-2 (slow transfers)"
+        );
+        Some(seconds)
+    };
+    assert_eq!(Vec::from_iter((0..100).filter_map(&mut step)), [46, 77]);
+}
