@@ -211,7 +211,8 @@ def check_monitoring(pods: list[Pod]) -> None:
     wait_for_samples('ALERTS{alertname="ProofgateNodeDown", node="verifier-1"}')
     wait_for_samples('ALERTS{alertname="ProofgateNodeUnreachable"}')
     rules = (DEPLOY_DIRECTORY / "monitoring/alerts.yaml").read_text()
-    for name in set(re.findall(r"proofgate_\w+", rules)) - {"proofgate_alarm"}:
+    # The archive is no node. Its own test reads its metrics.
+    for name in set(re.findall(r"proofgate_(?!archive_)\w+", rules)) - {"proofgate_alarm"}:
         wait_for_samples(name)
     # A second process with the identity of the verifier raises an alarm.
     verifier.start_node()

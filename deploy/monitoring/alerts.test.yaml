@@ -44,6 +44,10 @@ tests:
       - { series: 'proofgate_build_info{job="proofgate", instance="a", version="1"}', values: 1x30 }
       - { series: 'proofgate_build_info{job="proofgate", instance="b", version="2"}', values: 1x30 }
       - { series: 'proofgate_build_info{job="proofgate-test", instance="c", version="3"}', values: 1x30 }
+      - { series: 'proofgate_archive_current_timestamp_seconds{job="proofgate", instance="stopped"}', values: 0x30 }
+      - { series: 'proofgate_archive_current_timestamp_seconds{job="proofgate", instance="current"}', values: 0+60x30 }
+      - { series: 'proofgate_archive_gap{job="proofgate", instance="lacking"}', values: 1x30 }
+      - { series: 'proofgate_archive_gap{job="proofgate", instance="retrying"}', values: 0x28 1x1 }
     promql_expr_test:
       - expr: sum without (job, alertstate, severity) (ALERTS{alertstate="firing"})
         eval_time: 30m
@@ -60,3 +64,5 @@ tests:
           - { value: 1, labels: '{alertname="ProofgateInvalidSubmissions", task="daily", outcome="invalid_proof"}' }
           - { value: 1, labels: '{alertname="ProofgateDiskAlmostFull", instance="full"}' }
           - { value: 1, labels: '{alertname="ProofgateMixedVersions"}' }
+          - { value: 1, labels: '{alertname="ProofgateArchiveBehind", instance="stopped"}' }
+          - { value: 1, labels: '{alertname="ProofgateArchiveGap", instance="lacking"}' }

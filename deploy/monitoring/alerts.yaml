@@ -78,3 +78,15 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The nodes run {{ $value }} different releases."
+      - alert: ProofgateArchiveBehind
+        expr: time() - proofgate_archive_current_timestamp_seconds > 900
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The archive of {{ $labels.instance }} has not been current for 15 minutes. Rounds expire after retained_rounds."
+      - alert: ProofgateArchiveGap
+        expr: proofgate_archive_gap == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "The archive of {{ $labels.instance }} lacks data. Its log says which."

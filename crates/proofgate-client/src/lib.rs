@@ -61,7 +61,7 @@ pub use operator::{
     EvictionOptions, ModelFiles, Operator, Proposals, ReplacementProgress, RetainedData,
     get_model_files,
 };
-pub use output_file::write_output_file;
+pub use output_file::{refuse_url, write_output_file};
 pub use promotion::{PromotedModel, SignedPromotion};
 pub use reads::CertifiedRound;
 pub use receipt_file::{ReceiptFile, read_receipt};

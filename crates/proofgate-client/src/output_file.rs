@@ -11,6 +11,7 @@ use std::{
 /// It follows symbolic links, and keeps the mode of an existing file. A file that this process has open
 /// for writing is refused, unless it is empty, like a new temporary one, and so has no mapping.
 pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
+    refuse_url(path)?;
     // This fails for a cycle of links.
     let previous = path.try_exists()?.then(|| fs::metadata(path)).transpose()?;
     // A rename would replace a device or a pipe with a regular file.
@@ -47,6 +48,21 @@ pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     file.as_file().sync_all()?;
     file.persist(&path)?;
     Ok(())
+}
+
+/// Fails for a path such as `s3://bucket/name`, which would name a local directory `s3:`. So would `s3:/bucket/name`,
+/// which Python's `pathlib` makes of it.
+pub fn refuse_url(path: &Path) -> io::Result<()> {
+    let is_scheme = |text: &str| {
+        text.starts_with(|it: char| it.is_ascii_alphabetic())
+            && (text.chars()).all(|it| it.is_ascii_alphanumeric() || "+-.".contains(it))
+    };
+    match path.to_string_lossy().split_once(":/") {
+        Some((scheme, _)) if is_scheme(scheme) => Err(io::Error::other(
+            "expected a local path, not a URL; only `proofgate archive --to` writes to an S3 store",
+        )),
+        _ => Ok(()),
+    }
 }
 
 /// Ignores the standard streams, whose later output would overwrite the contents.

@@ -32,6 +32,7 @@ pub use coordinator::{
     SalvagedFiles, create_wrapping_key, format_coordinator, run_coordinator, suspend_coordinator,
 };
 pub use ingest::run_ingest;
+pub use monitor::serve_metrics;
 pub use raft::has_had_log;
 pub use verifier::{run_fallback_verifier, run_verifier};
 

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use clap::Subcommand;
 use proofgate_client::{
-    ReceiptFile,
+    ReceiptFile, Session,
     audit::{self, AuditBundle, AuditReport},
     read_receipt, read_refusal,
 };
@@ -14,16 +14,18 @@ use proofgate_core::{AbortReason, RoundResult, history::BankSet};
 use proofgate_proto::load_consortium;
 
 use crate::{
+    archive::{self, read_archived_bundle},
     client_options::ClientOptions,
-    export::{SalvageOptions, verify_export},
+    export::verify_export,
     files::{read_bytes, write_file},
     output::{print_json, print_line},
     report::format_report,
+    salvage::SalvageOptions,
 };
 
 #[derive(Subcommand)]
 pub enum AuditCommand {
-    /// Download the public record of a retained round
+    /// Download the public record of a retained or an archived round
     Fetch {
         /// The round [default: the latest ended one]
         #[arg(long)]
@@ -31,6 +33,9 @@ pub enum AuditCommand {
         /// Include every participant's proof. The round must have run with retain_proofs = true
         #[arg(long)]
         proofs: bool,
+        /// Read it from this location of `proofgate archive --to`, which needs consortium.toml and no identity
+        #[arg(long, value_name = "URL")]
+        archive: Option<String>,
         /// The file to write
         #[arg(long, value_name = "FILE")]
         output: PathBuf,
@@ -62,7 +67,9 @@ pub enum AuditCommand {
         #[arg(long)]
         allow_unsigned: bool,
     },
-    /// Export whatever verifies in the directories of stopped nodes, without a network and without changing them
+    /// Audit every round of an archive, without an identity. A gap has exit status 1
+    VerifyArchive(archive::VerifyOptions),
+    /// Export whatever verifies in the directories of stopped nodes or in an archive, without changing them
     Salvage(SalvageOptions),
 }
 
@@ -123,14 +130,18 @@ impl AuditCommand {
             Self::Fetch {
                 round,
                 proofs,
+                archive,
                 output,
                 client,
             } => {
-                let bundle = client
-                    .apply_bank_default()
-                    .open_session()?
-                    .fetch_audit_bundle(round, proofs)
-                    .await?;
+                let config = client.apply_bank_default().load_config()?;
+                let bundle = match archive {
+                    Some(location) => {
+                        let consortium = load_consortium(&config.consortium)?;
+                        read_archived_bundle(&consortium, &location, round, proofs).await?
+                    }
+                    None => (Session::open(&config)?.fetch_audit_bundle(round, proofs)).await?,
+                };
                 write_file(&output, bundle.encode())?;
                 print_line(format_args!(
                     "wrote the bundle of round {} to {}",
@@ -157,6 +168,7 @@ impl AuditCommand {
                 allow_unsigned,
             } => verify_export(&load_consortium(&consortium)?, &directory, allow_unsigned)
                 .with_context(|| format!("the export in {} is invalid", directory.display())),
+            Self::VerifyArchive(options) => options.run().await,
             Self::Salvage(options) => options.run().await,
         }
     }

@@ -1,18 +1,19 @@
 //! Exports what a consortium keeps beyond the cluster's retention, and needs to start a new cluster.
 //!
 //! `layout` names the files of an export, and does all writing. `writer` and `rounds` fill it from a `source`: `cluster` reads a
-//! running cluster, and `salvage` data directories.
+//! running cluster, and `crate::salvage` data directories and archives.
 
 mod cluster;
 mod layout;
 mod read;
 mod rounds;
-mod salvage;
 mod source;
 mod verify;
 mod writer;
 
 pub use cluster::export_cluster;
+pub use layout::ExportDirectory;
 pub use read::{RestorePoint, find_exported_model, read_exported_model, read_restore_point};
-pub use salvage::SalvageOptions;
-pub use verify::verify_export;
+pub use source::{ClusterSource, Source};
+pub use verify::{verify_export, verify_stored_bundle};
+pub use writer::{ExportWriter, report_omissions};

@@ -1,9 +1,13 @@
 //! Reads and writes the files that commands name. Every error names its path.
 
-use std::{fs, io::Read, path::Path};
+use std::{
+    fs,
+    io::Read,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, ensure};
-use proofgate_client::write_output_file;
+use proofgate_client::{refuse_url, write_output_file};
 use proofgate_model::{Declaration, ImportOptions, Model};
 
 use crate::checkpoint::read_checkpoint;
@@ -79,4 +83,16 @@ pub fn import_model(path: &Path, roles: &RoleOptions) -> anyhow::Result<Model> {
 pub fn write_file(path: &Path, contents: impl AsRef<[u8]>) -> anyhow::Result<()> {
     write_output_file(path, contents.as_ref())
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Fails if any argument that names a file or a directory is a URL.
+pub fn refuse_urls(matches: &clap::ArgMatches) -> anyhow::Result<()> {
+    let arguments =
+        (matches.ids()).filter_map(|id| matches.try_get_many::<PathBuf>(id.as_str()).ok()?);
+    for path in arguments.flatten() {
+        refuse_url(path).with_context(|| path.display().to_string())?;
+    }
+    matches
+        .subcommand()
+        .map_or(Ok(()), |(_, it)| refuse_urls(it))
 }

@@ -1,5 +1,6 @@
 //! The `proofgate` command line.
 
+mod archive;
 mod audit;
 mod authority;
 mod bench;
@@ -21,6 +22,7 @@ mod operator;
 mod output;
 mod report;
 mod runtime;
+mod salvage;
 mod setup;
 mod sizes_file;
 mod status;
@@ -75,6 +77,8 @@ enum Command {
     /// Check that a round's model follows from its proven updates
     #[command(subcommand)]
     Audit(audit::AuditCommand),
+    /// Keep every round in a directory or an S3 store, with an auditor's key
+    Archive(archive::ArchiveOptions),
     /// Change the model, the settings, the membership and the rounds
     Operator(operator::OperatorOptions),
     /// Found a cluster, with two commands per machine
@@ -109,6 +113,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Receipt(command) => command.run(),
         Command::Refusal(command) => command.run(),
         Command::Audit(command) => run_single_threaded(command.run()),
+        Command::Archive(options) => run_single_threaded(options.run()),
         Command::Operator(options) => run_single_threaded(options.run()),
         Command::Setup(command) => command.run(),
         Command::Ca(command) => command.run(),
@@ -132,10 +137,11 @@ fn is_tool(name: &str) -> bool {
 
 fn main() -> ExitCode {
     let command = help::separate_tools(Arguments::command(), is_tool);
-    let arguments = Arguments::from_arg_matches(&command.get_matches());
+    let matches = command.get_matches();
+    let arguments = Arguments::from_arg_matches(&matches);
     let arguments = arguments.unwrap_or_else(|error| error.exit());
     let is_node = matches!(arguments.command, Command::Node(_));
-    let status = match run_command(arguments) {
+    let status = match files::refuse_urls(&matches).and_then(|()| run_command(arguments)) {
         Ok(()) => 0,
         Err(error) => {
             // If stderr is closed too, the exit status is the only report.

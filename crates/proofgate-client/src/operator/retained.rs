@@ -11,7 +11,7 @@ use proofgate_core::{
     Announcement, BlobRef, Certificate, Committee, CommitteeChain, Digest, Endorsed, Principal,
     Signed, Statement,
     recovery::Salvage,
-    state::{ClusterState, OperatorChain, Order, Transcript},
+    state::{ClusterState, OperatorChain, Order, Transcript, select_excerpt},
 };
 use proofgate_proto::operator::{Administration, GetRetained, Retained};
 use proofgate_transport::Endpoint;
@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::Operator;
 use crate::{
     Error, Session,
+    audit::{AuditBundle, PublishedData},
     chain::is_successor,
     failover::{compute_backoff, is_permanent},
 };
@@ -59,6 +60,23 @@ impl RetainedData {
             sources: Vec::new(),
             quorum_error: None,
             stored_blobs,
+        }
+    }
+
+    /// Returns the bundle of the round of `announcement`, which is one of [`Self::announcements`].
+    pub fn create_bundle(
+        &self,
+        announcement: &Arc<Endorsed<Announcement>>,
+        publication: Option<PublishedData>,
+    ) -> AuditBundle {
+        let (orders, round) = (self.chain.get_orders(), announcement.statement.round);
+        AuditBundle {
+            committee_changes: self.committees.get_changes_after(0).to_vec(),
+            orders: orders.to_vec(),
+            certificates: select_excerpt(orders, &self.certificates, round)
+                .expect("the chain has no gap"),
+            announcement: announcement.clone(),
+            publication,
         }
     }
 

@@ -83,7 +83,7 @@ pub enum OperationError {
     ReasonTooLong { length: usize, limit: usize },
     #[error("round {0} has not ended")]
     NotEnded(u64),
-    #[error("the model is not the one that round {0} has certified")]
+    #[error("the promoted model is not the one that round {0} has certified")]
     UncertifiedModel(u64),
     #[error("the tag is {0:?}; expected 1 to 64 ASCII letters, digits, '-', '_' or '.'")]
     InvalidTag(String),

@@ -142,6 +142,14 @@ impl OperatorChain {
         &self.orders
     }
 
+    /// Returns the model that round 1 trains, unless version 1 has loaded it.
+    pub fn find_initial_model(&self) -> Option<crate::ModelState> {
+        (self.orders.iter().rev()).find_map(|order| match order.statement.operation {
+            Operation::LoadModel { state, .. } => Some(state),
+            _ => None,
+        })
+    }
+
     /// Returns whether an order has set the settings.
     pub fn has_settings(&self) -> bool {
         self.orders

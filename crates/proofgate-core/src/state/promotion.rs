@@ -41,7 +41,7 @@ impl Promotion {
 
     /// Checks the tag and, if the model is from the cluster `cluster_id`, that its round has certified it. Only the
     /// approvers vouch for the model of another cluster.
-    pub fn check_source(
+    fn check_source(
         &self,
         cluster_id: Digest,
         chain: &OperatorChain,
@@ -123,6 +123,17 @@ impl OperatorChain {
         })
     }
 
+    /// Checks each promotion against its round among the verified `certificates`, which may end before later orders.
+    pub fn verify_promotions(
+        &self,
+        cluster_id: Digest,
+        certificates: &[Arc<Endorsed<Certificate>>],
+    ) -> Result<(), OperationError> {
+        let promotions = self.list_promotions().map(|(.., promotion)| promotion);
+        (promotions.filter(|it| it.round <= certificates.len() as u64))
+            .try_for_each(|it| it.check_source(cluster_id, self, certificates))
+    }
+
     /// Lists the records of the promotions to `tag`, oldest first, as the latest of `committees` signs them.
     pub fn list_promotion_records(
         &self,
@@ -157,7 +168,7 @@ impl ClusterState {
         (self.operator_chain.list_promotions()).map(|(.., promotion)| promotion)
     }
 
-    /// Runs [`Promotion::check_source`] against this state.
+    /// Checks the tag of `promotion` and, if its model is from this cluster, that its round has certified it.
     pub fn check_promotion(&self, promotion: &Promotion) -> Result<(), OperationError> {
         let cluster_id = self.committees.get_latest().cluster_id;
         promotion.check_source(cluster_id, &self.operator_chain, &self.certificates)

@@ -27,6 +27,7 @@ use proofgate_transport::Identity;
 use serde::Serialize;
 
 use self::metrics::Metrics;
+pub use self::server::serve_metrics;
 pub(crate) use self::{node_metrics::DiskSample, server::serve};
 
 /// An alarm stays raised for this long after its latest occurrence.

@@ -23,6 +23,7 @@ use hyper_util::{
     rt::{TokioIo, TokioTimer},
     service::TowerToHyperService,
 };
+use prometheus_client::{encoding::text, registry::Registry};
 use tokio::task::{AbortHandle, JoinSet};
 
 use super::{Monitor, MonitorState, history_routes};
@@ -72,8 +73,6 @@ pub(crate) async fn serve(
     config: NodeConfig,
     monitor: Arc<Monitor>,
 ) -> anyhow::Result<()> {
-    let mut listener = proofgate_transport::bind(address)
-        .with_context(|| format!("cannot listen on monitor_address {address}"))?;
     let router = (PAGE_FILES.into_iter())
         .fold(Router::new(), |router, (path, content_type, text)| {
             router.route(path, get(([(header::CONTENT_TYPE, content_type)], text)))
@@ -103,6 +102,27 @@ pub(crate) async fn serve(
             (RESPONSE_HEADERS, response)
         }))
         .with_state(monitor);
+    serve_router(address, router).await
+}
+
+/// Serves only `/metrics`, for a process that is no node. It answers any host name, so they must reveal nothing.
+pub async fn serve_metrics(address: SocketAddr, registry: Registry) -> anyhow::Result<()> {
+    let registry = Arc::new(registry);
+    let encode_metrics = async move || {
+        let mut text = String::new();
+        text::encode(&mut text, &registry).expect("a string takes any text");
+        ([(header::CONTENT_TYPE, OPENMETRICS)], text)
+    };
+    serve_router(
+        address,
+        Router::new().route("/metrics", get(encode_metrics)),
+    )
+    .await
+}
+
+async fn serve_router(address: SocketAddr, router: Router) -> anyhow::Result<()> {
+    let mut listener = proofgate_transport::bind(address)
+        .with_context(|| format!("cannot listen on monitor_address {address}"))?;
     let (mut connections, mut by_age) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
     loop {
         let (socket, client_address) = Listener::accept(&mut listener).await;

@@ -1,16 +1,13 @@
 //! Reads what a rollback or a restore needs from an export.
 
-use std::{path::Path, sync::Arc};
+use std::path::Path;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use proofgate_client::audit::AuditBundle;
 use proofgate_core::{
-    BlobRef, ModelState, RoundSettings, Signed,
-    state::{
-        Operation, OperatorChain, Order, PriorTraining, Roster, derive_prior_training,
-        find_due_replacement,
-    },
+    BlobRef, ModelState, RoundSettings,
+    state::{OperatorChain, PriorTraining, Roster, derive_prior_training, find_due_replacement},
 };
 use proofgate_proto::read_toml;
 
@@ -94,6 +91,7 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
         true => directory.read_orders()?,
         false => Vec::new(),
     };
+    let chain = OperatorChain::from_unverified(orders.clone());
     let latest_round = index.certificates.len() as u64;
     let pending = find_due_replacement(&orders, &index.certificates).filter(|_| round.is_none());
     let (description, files, source_round) = match pending {
@@ -108,7 +106,7 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
         }
         None => {
             let round = round.unwrap_or(latest_round);
-            let files = read_certified_model(directory, &index, &orders, round)?;
+            let files = read_certified_model(directory, &index, &chain, round)?;
             (format!("round {round}"), files, Some(round))
         }
     };
@@ -125,7 +123,6 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
             min_participants,
         )
     });
-    let chain = OperatorChain::from_unverified(orders);
     Ok(RestorePoint {
         prior_training: prior_training.filter(|prior| prior.round_count > 0),
         description,
@@ -140,11 +137,11 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
 fn read_certified_model(
     directory: ExportDirectory,
     index: &Index,
-    orders: &[Arc<Signed<Order>>],
+    chain: &OperatorChain,
     round: u64,
 ) -> anyhow::Result<[Bytes; 2]> {
     let state = match round {
-        0 => find_initial_state(orders, directory),
+        0 => find_initial_state(Some(chain), directory),
         _ => index
             .find_certificate(round)
             .map(|certificate| certificate.state),
@@ -177,16 +174,10 @@ pub(super) fn read_ordered_model(
 
 /// Returns the initial model, as its order names it or, if version 1 has loaded it, the bundle of round 1.
 pub(super) fn find_initial_state(
-    orders: &[Arc<Signed<Order>>],
+    chain: Option<&OperatorChain>,
     directory: ExportDirectory,
 ) -> Option<ModelState> {
-    let ordered = orders
-        .iter()
-        .rev()
-        .find_map(|order| match order.statement.operation {
-            Operation::LoadModel { state, .. } => Some(state),
-            _ => None,
-        });
+    let ordered = chain.and_then(OperatorChain::find_initial_model);
     ordered.or_else(|| Some(read_first_bundle(directory)?.announcement.statement.base))
 }
 

@@ -12,7 +12,7 @@ use proofgate_client::{
 };
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Consortium, Digest, Endorsed, ModelState,
-    state::{find_due_replacement, select_excerpt},
+    state::find_due_replacement,
 };
 
 use super::{layout::*, read::find_initial_state, source::Source};
@@ -80,7 +80,7 @@ impl<'a, S: Source> RoundFiles<'a, S> {
             .announcements
             .get(&1)
             .map(|signed| signed.statement.base);
-        let initial = find_initial_state(retained.chain.get_orders(), self.directory).or(first);
+        let initial = find_initial_state(Some(&retained.chain), self.directory).or(first);
         let models = (latest.into_iter())
             .chain((rounds.iter()).map(|&(it, _, is_due)| (it.round, it.state, is_due)))
             .chain(replacements)
@@ -139,7 +139,7 @@ impl<'a, S: Source> RoundFiles<'a, S> {
         directory.retain_staged(|name| self.checked_hashes.contains_key(name))?;
 
         // An earlier export may hold an initial model that was replaced, and whose successor has expired.
-        let initial = find_initial_state(retained.chain.get_orders(), directory);
+        let initial = find_initial_state(Some(&retained.chain), directory);
         let initial_names = get_model_names(0);
         let is_initial_stale = initial.is_some()
             && (initial_names.iter()).any(|name| {
@@ -323,15 +323,7 @@ impl<'a, S: Source> RoundFiles<'a, S> {
             }
         }
         if is_new || (needs_proofs && data.proofs.is_some()) {
-            let orders = retained.chain.get_orders();
-            let excerpt = select_excerpt(orders, &retained.certificates, round);
-            let bundle = AuditBundle {
-                committee_changes: retained.committees.get_changes_after(0).to_vec(),
-                orders: orders.to_vec(),
-                certificates: excerpt.expect("the chain has no gap"),
-                announcement: announcement.clone(),
-                publication: Some(data),
-            };
+            let bundle = retained.create_bundle(announcement, Some(data));
             self.stage_file(get_bundle_name(round), &bundle.encode())?;
         }
         Ok(omission)

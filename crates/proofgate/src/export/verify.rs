@@ -1,12 +1,12 @@
 //! Verifies an export offline.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
 use proofgate_client::audit::{self, AuditBundle, AuditError};
 use proofgate_core::{
-    BlobRef, CommitteeChain, Consortium, CoordinatorId, Digest, ModelState, OperatorRole,
-    Principal, Role, RoundSettings,
+    BlobRef, Certificate, CommitteeChain, Consortium, CoordinatorId, Digest, Endorsed, ModelState,
+    OperatorRole, Principal, Role, RoundSettings,
     state::{ClusterState, OperatorChain, OrderedState, Roster, find_due_replacement},
 };
 use proofgate_proto::read_toml;
@@ -94,6 +94,32 @@ fn replay_orders(
     Ok(ordered.chain.get_charter().is_some().then_some(ordered))
 }
 
+/// Audits `bundle`, whose `certificates` are verified. A round may have a lower `class_floor` than `consortium` if the
+/// latest sizes in `chain` do not; it then returns a note on that.
+pub fn verify_stored_bundle(
+    consortium: &Consortium,
+    chain: Option<&OperatorChain>,
+    bundle: &AuditBundle,
+    certificates: &[Arc<Endorsed<Certificate>>],
+) -> Result<Option<String>, AuditError> {
+    let run_audit =
+        |it: &Consortium| audit::verify_with_certificates(it, bundle, None, certificates);
+    let has_floor = |required| {
+        chain.is_some_and(|it| (it.find_sizes()).is_none_or(|sizes| sizes.class_floor >= required))
+    };
+    match run_audit(consortium) {
+        Err(AuditError::ClassFloor { found, required }) if has_floor(required) => {
+            let mut previous = consortium.clone();
+            previous.class_floor = Some(found);
+            let round = run_audit(&previous)?.round;
+            Ok(Some(format!(
+                "note: round {round} ran under earlier sizes with class_floor {found}; consortium.toml now requires {required}"
+            )))
+        }
+        result => result.map(|_| None),
+    }
+}
+
 struct Verifier<'a> {
     consortium: &'a Consortium,
     directory: ExportDirectory<'a>,
@@ -135,7 +161,7 @@ impl Verifier<'_> {
         let mut model_count = 0;
         for round in &self.list_ended_rounds(MODELS_DIRECTORY)? | &listed {
             let state = match round {
-                0 => find_initial_state(self.chain.map_or(&[], |it| it.get_orders()), directory),
+                0 => find_initial_state(self.chain, directory),
                 _ => index
                     .find_certificate(round)
                     .map(|certificate| certificate.state),
@@ -192,14 +218,7 @@ impl Verifier<'_> {
         let (Some(chain), cluster_id) = (self.chain, self.consortium.cluster_id) else {
             return Ok(());
         };
-        // An export reads the orders after the certificates.
-        let round_count = self.index.certificates.len() as u64;
-        for (.., promotion) in chain.list_promotions() {
-            if promotion.round <= round_count {
-                (promotion.check_source(cluster_id, chain, &self.index.certificates))
-                    .with_context(|| format!("the order to {promotion} is invalid"))?;
-            }
-        }
+        chain.verify_promotions(cluster_id, &self.index.certificates)?;
         for (stem, state) in list_promoted_models(chain, cluster_id) {
             let result = self.verify_model_files(&stem, state)?;
             let hash = state.model.hash;
@@ -243,32 +262,12 @@ impl Verifier<'_> {
         Ok(())
     }
 
-    /// Returns whether the operators' latest sizes, if there are any, have at least `class_floor`.
-    fn has_class_floor(&self, class_floor: u32) -> bool {
-        self.chain.is_some_and(|chain| {
-            chain
-                .find_sizes()
-                .is_none_or(|sizes| sizes.class_floor >= class_floor)
-        })
-    }
-
     /// Returns whether the bundle lacks proofs that its round has retained.
     fn verify_bundle(&mut self, round: u64) -> anyhow::Result<bool> {
         let bundle = AuditBundle::decode(&self.directory.read_file(&get_bundle_name(round))?)?;
-        let run_audit = |consortium: &Consortium| {
-            audit::verify_with_certificates(consortium, &bundle, None, &self.index.certificates)
-        };
-        match run_audit(self.consortium) {
-            Err(AuditError::ClassFloor { found, required }) if self.has_class_floor(required) => {
-                let mut previous = self.consortium.clone();
-                previous.class_floor = Some(found);
-                run_audit(&previous)?;
-                self.lines.push(format!(
-                    "note: round {round} ran under earlier sizes with class_floor {found}; consortium.toml now requires {required}"
-                ));
-            }
-            result => drop(result?),
-        }
+        let certificates = &self.index.certificates;
+        let note = verify_stored_bundle(self.consortium, self.chain, &bundle, certificates)?;
+        self.lines.extend(note);
         ensure!(
             bundle.certificates.last().map(|it| &it.statement)
                 == self.index.find_certificate(round),

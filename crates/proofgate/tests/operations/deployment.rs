@@ -129,11 +129,11 @@ impl Deployment {
         monitor_addresses
     }
 
-    /// Steps 1 and 2. Only requests and certificates pass between the machines.
+    /// Step 2, for the nodes. Only requests and certificates pass between the machines.
     fn issue_certificates(&self) {
         let authority = self.get_machine("authority");
-        run_guide_block(&authority, "create-authority");
-        let names = || NODES.into_iter().chain(BANKS).chain(ADMINS);
+        authority.run_script("rm -r requests");
+        let names = || NODES.into_iter();
         for name in names() {
             let role = parse_principal(name).role.as_str();
             run_guide_block(&self.get_machine(name), "request-certificate");
@@ -141,7 +141,7 @@ impl Deployment {
                 "mkdir -p requests/{role}; cp ../{name}/{name}.csr requests/{role}"
             ));
         }
-        for role in Role::ALL {
+        for role in [Role::Coordinator, Role::Ingest, Role::Verifier] {
             run_guide_block(
                 &authority.with_variable("ROLE", role.as_str()),
                 "sign-requests",
@@ -247,7 +247,7 @@ impl Deployment {
         let id = &output.split_once("proposal ").unwrap().1[..32];
         let admin = self.get_machine("operator-3").with_variable("ID", id);
         admin.run_script(&format!("cp -r ../operator-1/{path} ."));
-        run_guide_block(&admin.with_variable("ROUND", 1), approval)
+        run_guide_block(&admin, approval)
     }
 
     async fn wait_for_round(&self, is_ended: bool) {
@@ -297,9 +297,8 @@ async fn the_guide_deploys_a_cluster_and_recovers_it_after_the_loss_of_its_disks
         reservations: Vec::new(),
         root: tempfile::tempdir().unwrap(),
     };
-    let operator = deployment
-        .get_machine("operator-1")
-        .with_variable("ROUND", 1);
+    let operator = deployment.get_machine("operator-1");
+    run_guide_block(&deployment.get_machine("authority"), "create-authority");
     let mut settings = create_settings();
     settings.duration *= 2;
     settings.min_participants = None;
@@ -327,6 +326,8 @@ async fn the_guide_deploys_a_cluster_and_recovers_it_after_the_loss_of_its_disks
         "training has begun",
     );
     run_guide_block(&operator, "export");
+    let operator = operator.with_variable("ARCHIVE", "archive");
+    operator.run_script("proofgate archive --to archive; rm -r export");
     for line in deployment
         .get_machine("coordinator-1")
         .read_text("node.log")
@@ -341,13 +342,14 @@ async fn the_guide_deploys_a_cluster_and_recovers_it_after_the_loss_of_its_disks
     for process in deployment.processes.values_mut() {
         process.kill().await.unwrap();
     }
-    for name in NODES.into_iter().chain(["authority"]) {
+    for name in NODES {
         fs::rename(
             deployment.get_machine(name).directory,
             deployment.root.path().join(format!("lost-{name}")),
         )
         .unwrap();
     }
+    run_guide_block(&operator, "export-archive");
     deployment.issue_certificates();
     let monitor_addresses = deployment.assemble_consortium();
     deployment.start_nodes(monitor_addresses).await;

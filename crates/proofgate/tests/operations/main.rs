@@ -2,6 +2,7 @@
 
 mod access;
 mod approvals;
+mod archive;
 mod audit;
 mod bad_input;
 mod bank_answers;

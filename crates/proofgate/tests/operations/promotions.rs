@@ -20,7 +20,7 @@ const GET: &str = "proofgate model get --tag production --output model";
 const VERIFY: &str = "proofgate model verify model --tag production";
 
 /// Returns settings under which a model is deleted after three further rounds.
-fn create_brief_settings() -> RoundSettings {
+pub fn create_brief_settings() -> RoundSettings {
     RoundSettings {
         duration: Duration::from_millis(1_200),
         retained_rounds: 1,
@@ -29,13 +29,13 @@ fn create_brief_settings() -> RoundSettings {
 }
 
 /// Runs a round, and returns the hash of its model.
-async fn train_model(cluster: &TestCluster) -> String {
+pub async fn train_model(cluster: &TestCluster) -> String {
     let ended = cluster.run_round(&cluster.open_banks()[..2]).await;
     ended.certificate.statement.state.model.hash.to_string()
 }
 
 /// Runs rounds until no coordinator has a file of the model with `hash`.
-async fn expire_model(cluster: &TestCluster, hash: &str) {
+pub async fn expire_model(cluster: &TestCluster, hash: &str) {
     let has_file = |node| {
         let config = cluster.get_directory().get_node(node).load_config();
         (config.unwrap().data_directory.join("blobs").join(hash)).exists()

@@ -1,8 +1,8 @@
-//! Exports whatever verifies in the directories of stopped nodes.
+//! Exports whatever verifies in the directories of stopped nodes, and in an archive.
 
 use std::{collections::BTreeSet, path::PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use proofgate_client::RetainedData;
@@ -13,18 +13,24 @@ use proofgate_node::SalvagedFiles;
 use proofgate_proto::load_consortium;
 use proofgate_transport::Identity;
 
-use super::{
-    layout::ExportDirectory,
-    source::Source,
-    writer::{ExportWriter, report_omissions},
+use crate::{
+    archive::Archive,
+    export::{ExportDirectory, ExportWriter, Source, report_omissions},
+    identity::IdentityOption,
+    output::print_line,
 };
-use crate::{identity::IdentityOption, output::print_line};
 
 #[derive(Args)]
 pub struct SalvageOptions {
     /// Data directories and coordinators' identity directories, however old or damaged, or directories that hold them
-    #[arg(required = true, value_name = "DIRECTORY")]
+    #[arg(required_unless_present = "archive", value_name = "DIRECTORY")]
     directories: Vec<PathBuf>,
+    /// A location that `proofgate archive --to` has written. It gives the last retained_rounds published rounds, and the promoted models
+    #[arg(long, value_name = "URL")]
+    archive: Option<String>,
+    /// Also take the model after this round from the archive; repeatable
+    #[arg(long = "round", value_name = "ROUND", requires = "archive")]
+    rounds: Vec<u64>,
     /// The directory to write. An earlier export of the cluster in it is extended
     #[arg(long, value_name = "DIRECTORY")]
     output: PathBuf,
@@ -46,6 +52,11 @@ impl SalvageOptions {
         let identity = (identity.transpose())
             .context("cannot load the operator's identity; pass --identity or --unsigned")?;
         let mut stored = SalvagedFiles::read(&consortium, &self.directories).await?;
+        let mut archive = None;
+        if let Some(location) = &self.archive {
+            let opened = archive.insert(Archive::open(location, &consortium, false).await?);
+            stored.transcripts.extend(opened.read_transcripts().await?);
+        }
         let writer = ExportWriter::open(&consortium, identity.as_ref(), &self.output)?;
         writer.check_previous_export()?;
         stored.transcripts.push(writer.to_transcript());
@@ -59,10 +70,20 @@ impl SalvageOptions {
             "no certificate and no order in the directories verifies against {}",
             self.consortium.display()
         );
-        let mut retained = RetainedData::from_salvage(&salvage, stored.list_blobs().collect());
+        let mut blobs = BTreeSet::from_iter(stored.list_blobs());
+        for &round in &self.rounds {
+            let state = match round {
+                0 => salvage.state.operator_chain.find_initial_model(),
+                _ => (salvage.state.get_certificate(round)).map(|it| it.statement.state),
+            };
+            let state =
+                state.with_context(|| format!("--round: round {round} has no certificate"))?;
+            blobs.extend(state.list_blobs().map(|blob| blob.hash));
+        }
+        let mut retained = RetainedData::from_salvage(&salvage, blobs);
         writer.complete_administration(&mut retained);
 
-        let mut files = writer.start_rounds(&stored);
+        let mut files = writer.start_rounds(StoredData(&stored, archive.as_ref()));
         let mut omissions = BTreeSet::from_iter(files.export_rounds(&retained).await?);
         // A model needs no announcement, and one that has expired is as good as any.
         let mut due_rounds = Vec::new();
@@ -121,15 +142,24 @@ fn write_unlinked_model(
     Ok(())
 }
 
-impl Source for &SalvagedFiles {
+/// The directories, and the archive if there is one.
+struct StoredData<'a>(&'a SalvagedFiles, Option<&'a Archive>);
+
+impl Source for StoredData<'_> {
     async fn read_blob(
         &mut self,
-        _: &RetainedData,
+        retained: &RetainedData,
         blob: BlobRef,
-        _: bool,
+        is_due: bool,
     ) -> anyhow::Result<Bytes> {
-        SalvagedFiles::read_blob(self, blob)
-            .with_context(|| format!("no directory has an intact copy of blob {}", blob.hash))
+        match (self.0.read_blob(blob), self.1) {
+            (Some(bytes), _) => Ok(bytes),
+            // An archive has every round, and an export takes only what it needs.
+            (None, Some(archive)) if is_due || retained.is_stored(blob) => {
+                archive.read_blob(blob).await
+            }
+            _ => bail!("no directory has an intact copy of blob {}", blob.hash),
+        }
     }
 
     async fn read_proofs(
@@ -138,11 +168,16 @@ impl Source for &SalvagedFiles {
         announcement: &Announcement,
         participants: &[u8],
     ) -> anyhow::Result<Vec<Bytes>> {
+        if let Some(archive) = self.1
+            && let Ok(proofs) = archive.read_proofs(announcement, participants).await
+        {
+            return Ok(proofs);
+        }
         let parameters = announcement.to_context()?.parameters;
         let (mut proofs, mut missing_banks) = (Vec::new(), Vec::new());
         for participant in Participants::decode(participants)?.0 {
             let header = &participant.header.statement;
-            match self.read_proof(header, &parameters) {
+            match self.0.read_proof(header, &parameters) {
                 Some(proof) => proofs.push(proof),
                 None => missing_banks.push(header.bank),
             }

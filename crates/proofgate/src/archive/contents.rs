@@ -1,0 +1,272 @@
+//! The objects of an archive: their keys, their encodings, and which of them a round needs.
+//!
+//! Nothing in an archive is trusted. A statement counts if its signatures verify, and a blob if it has its hash.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use proofgate_client::RetainedData;
+use proofgate_core::{
+    Announcement, BlobRef, Certificate, Consortium, Digest, ModelState, Participants, Signed,
+    Statement, encoding,
+    recovery::Salvage,
+    state::{Order, Transcript, find_due_replacement},
+};
+use serde::{Serialize, de::DeserializeOwned};
+
+use super::store::Store;
+
+const FORMAT_VERSION: u8 = 1;
+/// The requests for statements that run at once.
+pub(super) const CONCURRENT_REQUEST_COUNT: usize = 32;
+
+pub(super) const CERTIFICATES: &str = "certificates";
+pub(super) const ORDERS: &str = "orders";
+pub(super) const ANNOUNCEMENTS: &str = "announcements";
+pub(super) const COMMITTEES: &str = "committees";
+const PROOFS: &str = "proofs";
+const BLOBS: &str = "blobs";
+/// A writer writes in the reverse order, so a listing has all that its certificates and orders need.
+const KINDS: [&str; 6] = [
+    CERTIFICATES,
+    ORDERS,
+    ANNOUNCEMENTS,
+    COMMITTEES,
+    PROOFS,
+    BLOBS,
+];
+
+/// Returns the key and the bytes of a signed statement. Its key ends in its checksum, so no other object can take it.
+pub(super) fn encode_statement(
+    kind: &str,
+    number: u64,
+    signed: &impl Serialize,
+) -> (String, Bytes) {
+    let bytes = encoding::encode_versioned(FORMAT_VERSION, signed);
+    let key = format!("{kind}/{number:010}-{:.32}", Digest::compute(&bytes));
+    (key, bytes.into())
+}
+
+pub(super) fn encode_proofs(proofs: &[Bytes]) -> Bytes {
+    encoding::encode_versioned(FORMAT_VERSION, &proofs).into()
+}
+
+/// Bulk data that a statement names.
+#[derive(Clone, Copy)]
+pub(super) enum DataObject {
+    Blob(BlobRef),
+    /// The proofs of the participants of this round.
+    Proofs(u64),
+}
+
+impl DataObject {
+    pub fn get_key(self) -> String {
+        match self {
+            Self::Blob(blob) => format!("{BLOBS}/{}", blob.hash),
+            Self::Proofs(round) => format!("{PROOFS}/{round:010}"),
+        }
+    }
+}
+
+pub struct Archive {
+    pub(super) store: Store,
+    /// The objects that exist, as of the latest listing or write.
+    pub(super) keys: BTreeSet<String>,
+    /// The statements that do not have the checksum in their keys.
+    pub(super) damaged_keys: BTreeSet<String>,
+}
+
+impl Archive {
+    /// Lists the objects of the task of `consortium` under `location`. A reader fails if there are none.
+    pub async fn open(
+        location: &str,
+        consortium: &Consortium,
+        is_writer: bool,
+    ) -> anyhow::Result<Self> {
+        let mut archive = Self {
+            store: Store::open(location, consortium.cluster_id, is_writer)?,
+            keys: BTreeSet::new(),
+            damaged_keys: BTreeSet::new(),
+        };
+        archive.list_keys().await?;
+        ensure!(
+            is_writer || !archive.keys.is_empty(),
+            "{} holds no object; expected the location and the consortium.toml with which it was written",
+            archive.store.location
+        );
+        Ok(archive)
+    }
+
+    pub(super) async fn list_keys(&mut self) -> anyhow::Result<()> {
+        let mut keys = BTreeSet::new();
+        for kind in KINDS {
+            keys.extend(self.store.list_keys(kind).await?);
+        }
+        self.damaged_keys.retain(|key| keys.contains(key));
+        self.keys = keys;
+        Ok(())
+    }
+
+    /// Reads every statement, without verifying it. Each fork of the orders has its own transcript.
+    pub async fn read_transcripts(&mut self) -> anyhow::Result<Vec<Transcript>> {
+        let rounds = Transcript {
+            certificates: self.read_statements(CERTIFICATES).await?,
+            announcements: self.read_statements(ANNOUNCEMENTS).await?,
+            committee_changes: self.read_statements(COMMITTEES).await?,
+            ..Transcript::default()
+        };
+        let chains = list_chains(self.read_statements(ORDERS).await?).map(|orders| Transcript {
+            orders,
+            ..Transcript::default()
+        });
+        Ok(chains.chain([rounds]).collect())
+    }
+
+    /// Returns the statements that verify, and a description of each gap in their chains and of each damaged one.
+    pub(super) async fn read_verified(
+        &mut self,
+        consortium: &Consortium,
+    ) -> anyhow::Result<(RetainedData, Vec<String>)> {
+        let salvage = Salvage::merge_transcripts(consortium, &self.read_transcripts().await?);
+        let gaps = salvage.gaps.iter().map(ToString::to_string);
+        let defects = gaps.chain(self.describe_damage()).collect();
+        Ok((RetainedData::from_salvage(&salvage, [].into()), defects))
+    }
+
+    pub(super) fn describe_damage(&self) -> impl Iterator<Item = String> {
+        (self.damaged_keys.iter()).map(|key| {
+            format!("an intact {key}: delete it, and `proofgate archive` writes it again")
+        })
+    }
+
+    async fn read_statements<T: DeserializeOwned>(&mut self, kind: &str) -> anyhow::Result<Vec<T>> {
+        let (store, prefix) = (&self.store, format!("{kind}/"));
+        let keys = self.keys.iter().filter(|key| key.starts_with(&prefix));
+        let reads =
+            stream::iter(keys).map(async |key| anyhow::Ok((key, store.read_object(key).await?)));
+        let (mut objects, mut statements) = (reads.buffered(CONCURRENT_REQUEST_COUNT), Vec::new());
+        while let Some((key, bytes)) = objects.try_next().await? {
+            if !key.ends_with(&format!("-{:.32}", Digest::compute(&bytes))) {
+                self.damaged_keys.insert(key.clone());
+                continue;
+            }
+            let decoded = encoding::decode_versioned(FORMAT_VERSION, &bytes);
+            statements.push(decoded.with_context(|| format!("{}/{key}", store.location))?);
+        }
+        Ok(statements)
+    }
+
+    pub(super) fn has_object(&self, object: DataObject) -> bool {
+        self.keys.contains(&object.get_key())
+    }
+
+    pub async fn read_blob(&self, blob: BlobRef) -> anyhow::Result<Bytes> {
+        let key = DataObject::Blob(blob).get_key();
+        let bytes = self.read_listed(&key).await?;
+        ensure!(BlobRef::compute(&bytes) == blob, "{key} is damaged");
+        Ok(bytes)
+    }
+
+    /// Reads the proof of each of the encoded `participants`, and checks it against its header.
+    pub async fn read_proofs(
+        &self,
+        announcement: &Announcement,
+        participants: &[u8],
+    ) -> anyhow::Result<Vec<Bytes>> {
+        let key = DataObject::Proofs(announcement.round).get_key();
+        let (bytes, parameters) = (
+            self.read_listed(&key).await?,
+            announcement.to_context()?.parameters,
+        );
+        let participants = Participants::decode(participants)?.0;
+        let is_intact = |proofs: &Vec<Bytes>| {
+            proofs.len() == participants.len()
+                && (participants.iter().zip(proofs))
+                    .all(|(it, proof)| it.header.statement.open_proof(&parameters, proof).is_ok())
+        };
+        let proofs = encoding::decode_versioned(FORMAT_VERSION, &bytes).ok();
+        (proofs.filter(is_intact)).with_context(|| format!("{key} is damaged"))
+    }
+
+    async fn read_listed(&self, key: &str) -> anyhow::Result<Bytes> {
+        ensure!(self.keys.contains(key), "the archive lacks {key}");
+        self.store.read_object(key).await
+    }
+}
+
+/// Lists the data that the round of `certificate` needs: its model and, as far as `data` has its announcement, the
+/// inputs of its audit.
+pub(super) fn list_round_objects(
+    data: &RetainedData,
+    certificate: &Certificate,
+) -> Vec<DataObject> {
+    let mut blobs = Vec::from(certificate.state.list_blobs());
+    let Some(publication) = certificate.get_publication() else {
+        // Any other abort keeps the model of the round before it.
+        blobs.retain(|_| certificate.get_replacement().is_some());
+        return blobs.into_iter().map(DataObject::Blob).collect();
+    };
+    let announcement = (data.announcements.get(&certificate.round)).map(|it| &it.statement);
+    blobs.extend([publication.participants, publication.aggregate]);
+    blobs.extend(announcement.iter().flat_map(|it| it.base.list_blobs()));
+    let settings = announcement.and_then(|it| data.chain.list_settings_since(it));
+    let proofs = settings.filter(|it| it[0].retain_proofs);
+    (blobs.into_iter().map(DataObject::Blob))
+        .chain(proofs.map(|_| DataObject::Proofs(certificate.round)))
+        .collect()
+}
+
+/// Lists the models that a restore needs: the latest, any ordered one, and the promoted ones.
+pub(super) fn list_restored_models(data: &RetainedData) -> Vec<ModelState> {
+    let (orders, certificates) = (data.chain.get_orders(), &data.certificates);
+    let latest = certificates.last().map(|it| it.statement.state);
+    (latest
+        .or_else(|| data.chain.find_initial_model())
+        .into_iter())
+    .chain(find_due_replacement(orders, certificates).map(|(_, state)| state))
+    .chain(data.chain.list_promotions().map(|(.., it)| it.state))
+    .collect()
+}
+
+/// Describes the `rounds` whose data is missing.
+pub(super) fn describe_gap(rounds: &BTreeSet<u64>) -> Option<String> {
+    let numbers = Vec::from_iter(rounds.iter().copied());
+    let ranges = numbers.chunk_by(|first, second| first + 1 == *second);
+    let ranges = Vec::from_iter(ranges.map(|range| match range {
+        [first, .., last] => format!("{first} to {last}"),
+        _ => range[0].to_string(),
+    }));
+    Some(format!(
+        "the model or the audit data of the rounds {}. If they are lost for good, --since {} accepts that",
+        ranges.join(", "),
+        rounds.last()? + 1
+    ))
+}
+
+/// Lists each path from an order without a known predecessor to one without a successor.
+fn list_chains(orders: Vec<Arc<Signed<Order>>>) -> impl Iterator<Item = Vec<Arc<Signed<Order>>>> {
+    let by_digest = BTreeMap::from_iter(
+        orders
+            .iter()
+            .map(|it| (it.statement.compute_digest(), it.clone())),
+    );
+    let predecessors = BTreeSet::from_iter(orders.iter().map(|it| it.statement.previous));
+    let heads = Vec::from_iter(
+        by_digest
+            .keys()
+            .copied()
+            .filter(|it| !predecessors.contains(it)),
+    );
+    heads.into_iter().map(move |head| {
+        let find_previous = |order: &&Arc<Signed<Order>>| by_digest.get(&order.statement.previous);
+        let mut chain =
+            Vec::from_iter(std::iter::successors(by_digest.get(&head), find_previous).cloned());
+        chain.reverse();
+        chain
+    })
+}

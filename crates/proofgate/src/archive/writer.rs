@@ -1,0 +1,187 @@
+//! Adds to an archive what a cluster has and the archive lacks.
+
+use std::collections::BTreeSet;
+
+use anyhow::Context;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use proofgate_client::{Operator, RetainedData};
+use proofgate_core::{Certificate, Consortium};
+
+use super::contents::*;
+use crate::export::{ClusterSource, Source};
+
+pub struct ArchiveWriter<'a> {
+    operator: &'a Operator,
+    pub archive: Archive,
+    /// The statements of the archive, and of the cluster as of the latest update.
+    pub data: RetainedData,
+    /// The rounds up to this one have their statements in the archive.
+    pub archived_round: u64,
+    /// Those among them that lack any data.
+    pub incomplete_rounds: BTreeSet<u64>,
+    /// What the latest update could not download, although the cluster should have it.
+    pub failures: Vec<String>,
+}
+
+impl<'a> ArchiveWriter<'a> {
+    pub async fn open(
+        operator: &'a Operator,
+        consortium: &Consortium,
+        location: &str,
+    ) -> anyhow::Result<Self> {
+        let mut archive = Archive::open(location, consortium, true).await?;
+        let (data, _) = archive.read_verified(consortium).await?;
+        (operator.get_session()).learn_committees(data.committees.get_changes_after(0))?;
+        Ok(Self {
+            operator,
+            archive,
+            data,
+            archived_round: 0,
+            incomplete_rounds: BTreeSet::new(),
+            failures: Vec::new(),
+        })
+    }
+
+    /// Makes the next update check every round against a new listing, in case objects were deleted.
+    pub async fn forget_progress(&mut self) -> anyhow::Result<()> {
+        self.archive.list_keys().await?;
+        self.archived_round = 0;
+        Ok(())
+    }
+
+    /// Writes all that is available. After an error or a crash, the next call continues.
+    pub async fn update_archive(&mut self) -> anyhow::Result<()> {
+        let (certificates, orders) = (self.data.certificates.clone(), self.data.chain.get_orders());
+        let mut data = self.operator.read_retained(certificates, orders).await?;
+        let retained_rounds = BTreeSet::from_iter(data.announcements.keys().copied());
+        // Copies of one announcement differ in their signatures.
+        data.announcements.append(&mut self.data.announcements);
+        (self.data, self.failures) = (data, Vec::new());
+
+        let (data, archive) = (&self.data, &mut self.archive);
+        let mut copier = DataCopier {
+            source: ClusterSource::new(self.operator.get_session()),
+            data,
+            archive,
+            failures: &mut self.failures,
+        };
+        for state in list_restored_models(data) {
+            for blob in state.list_blobs() {
+                copier.copy_object(DataObject::Blob(blob), true).await?;
+            }
+        }
+        let new_certificates = &data.certificates[self.archived_round as usize..];
+        let earlier = (self.incomplete_rounds.range(..=self.archived_round))
+            .map(|&round| &data.certificates[round as usize - 1]);
+        let rounds = Vec::from_iter(earlier.chain(new_certificates).map(|it| &it.statement));
+        let mut incomplete_rounds = BTreeSet::new();
+        for &certificate in &rounds {
+            let is_retained = retained_rounds.contains(&certificate.round);
+            if !copier.copy_round(certificate, is_retained).await? {
+                incomplete_rounds.insert(certificate.round);
+            }
+        }
+
+        let changes = data.committees.get_changes_after(0).iter();
+        let changes =
+            changes.map(|it| encode_statement(COMMITTEES, it.statement.version.into(), it));
+        write_statements(archive, changes).await?;
+        let announcements = rounds
+            .iter()
+            .filter_map(|it| data.announcements.get(&it.round));
+        let announcements =
+            announcements.map(|it| encode_statement(ANNOUNCEMENTS, it.statement.round, it));
+        write_statements(archive, announcements).await?;
+        let orders = data.chain.get_orders().iter().zip(0..);
+        write_statements(
+            archive,
+            orders.map(|(it, index)| encode_statement(ORDERS, index, it)),
+        )
+        .await?;
+        let certificates = new_certificates.iter();
+        let certificates =
+            certificates.map(|it| encode_statement(CERTIFICATES, it.statement.round, it));
+        write_statements(archive, certificates).await?;
+        self.archived_round = data.certificates.len() as u64;
+        self.incomplete_rounds = incomplete_rounds;
+        Ok(())
+    }
+}
+
+struct DataCopier<'a> {
+    source: ClusterSource<'a>,
+    data: &'a RetainedData,
+    archive: &'a mut Archive,
+    failures: &'a mut Vec<String>,
+}
+
+impl DataCopier<'_> {
+    /// Returns whether the archive then has all of the round.
+    async fn copy_round(
+        &mut self,
+        certificate: &Certificate,
+        is_retained: bool,
+    ) -> anyhow::Result<bool> {
+        let publication = certificate.get_publication();
+        let mut is_complete =
+            publication.is_none() || self.data.announcements.contains_key(&certificate.round);
+        // A checkpoint is retained without its audit data.
+        let is_due =
+            is_retained && publication.is_some_and(|it| self.data.is_stored(it.participants));
+        for object in list_round_objects(self.data, certificate) {
+            is_complete &= self.copy_object(object, is_due).await?;
+        }
+        Ok(is_complete)
+    }
+
+    /// Returns whether the archive then has `object`. It fails only if it cannot write.
+    async fn copy_object(&mut self, object: DataObject, is_due: bool) -> anyhow::Result<bool> {
+        let is_listed = matches!(object, DataObject::Blob(blob) if self.data.is_stored(blob));
+        if self.archive.has_object(object) || !(is_due || is_listed) {
+            return Ok(self.archive.has_object(object));
+        }
+        let key = object.get_key();
+        match self.download_object(object).await {
+            Ok(bytes) => {
+                self.archive.store.create_object(&key, bytes).await?;
+                self.archive.keys.insert(key);
+            }
+            Err(error) => self.failures.push(format!("{key}: {error}")),
+        }
+        Ok(self.archive.has_object(object))
+    }
+
+    async fn download_object(&mut self, object: DataObject) -> anyhow::Result<Bytes> {
+        let (source, data) = (&mut self.source, self.data);
+        let round = match object {
+            DataObject::Blob(blob) => return source.read_blob(data, blob, true).await,
+            DataObject::Proofs(round) => round,
+        };
+        let publication = data.certificates[round as usize - 1]
+            .statement
+            .get_publication();
+        let blob = publication.context("the round is aborted")?.participants;
+        let participants = source.read_blob(data, blob, true).await?;
+        let announcement = &data.announcements[&round].statement;
+        let proofs = source
+            .read_proofs(data, announcement, &participants)
+            .await?;
+        Ok(encode_proofs(&proofs))
+    }
+}
+
+async fn write_statements(
+    Archive { store, keys, .. }: &mut Archive,
+    statements: impl Iterator<Item = (String, Bytes)>,
+) -> anyhow::Result<()> {
+    let new = statements.filter(|(key, _)| !keys.contains(key));
+    let writes = stream::iter(new)
+        .map(async |(key, bytes)| store.create_object(&key, bytes).await.map(|()| key));
+    let written: Vec<_> = writes
+        .buffered(CONCURRENT_REQUEST_COUNT)
+        .try_collect()
+        .await?;
+    keys.extend(written);
+    Ok(())
+}
