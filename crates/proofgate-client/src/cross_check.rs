@@ -3,7 +3,10 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use proofgate_proto::bank::{GetRound, RoundInfo};
+use proofgate_proto::{
+    bank::{GetRound, RoundInfo},
+    renewal::renew_certificate,
+};
 use proofgate_transport::Endpoint;
 
 use crate::{Error, Session, refusal::CALL_TIMEOUT};
@@ -51,6 +54,16 @@ impl Session {
                 break;
             }
         });
+    }
+
+    /// Fetches a renewed certificate in the background if one is due, from the coordinator that has just answered.
+    pub(crate) fn start_renewal_check(&self, coordinator: &Endpoint) {
+        if self.0.identity.take_renewal_check() {
+            let (state, coordinators) = (self.0.clone(), [coordinator.clone()]);
+            tokio::spawn(async move {
+                renew_certificate(&state.identity, &state.client, &coordinators).await
+            });
+        }
     }
 
     /// Asks `endpoint` once, and learns the committee changes that it knows. Returns its answer if that is valid.

@@ -368,6 +368,7 @@ impl Session {
         };
         self.observe(endpoint, started_at, request, &result);
         let mut response = result?;
+        self.start_renewal_check(endpoint);
         self.record_response_time(started_at.elapsed(), schedule.wait);
         if let Err(cause) = check(&response) {
             self.record_cause(format!(

@@ -58,8 +58,8 @@ pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeou
 pub use error::Error;
 pub use observation::{Answer, Observation, Observer};
 pub use operator::{
-    EvictionOptions, ModelFiles, Operator, Proposals, ReplacementProgress, RetainedData,
-    get_model_files,
+    EvictionOptions, IdentityStatus, ModelFiles, Operator, Proposals, ReplacementProgress,
+    RetainedData, get_model_files,
 };
 pub use output_file::{refuse_url, write_output_file};
 pub use promotion::{PromotedModel, SignedPromotion};

@@ -3,6 +3,7 @@
 mod approvals;
 mod eviction;
 mod orders;
+mod renewals;
 mod replacement;
 mod retained;
 mod status;
@@ -22,6 +23,7 @@ pub use self::{
     approvals::Proposals,
     eviction::EvictionOptions,
     orders::{ModelFiles, get_model_files},
+    renewals::IdentityStatus,
     replacement::ReplacementProgress,
     retained::RetainedData,
 };

@@ -23,6 +23,7 @@ use crate::{
     link_probe::{
         GetRoundRequirements, NodeClock, ProbeDownload, ProbeUpload, RoundRequirements, UploadRate,
     },
+    renewal::GetRenewals,
     schema,
     upload::{Upload, UploadStatus},
 };
@@ -51,6 +52,7 @@ define_rpcs! {
     ListOrders -> Vec<Arc<Signed<Order>>>, [Bank, Operator], SMALL_MESSAGE_BYTES, 128 * MIB;
     GetAnnouncement -> Result<Arc<Endorsed<Announcement>>, Refusal>, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
     GetPromotion -> PromotionAnswer, [Bank, Operator], SMALL_MESSAGE_BYTES, MIB;
+    GetRenewals -> Vec<String>, [Bank, Operator, Ingest, Verifier, Coordinator], 8 * SMALL_MESSAGE_BYTES, MIB;
     Upload -> UploadStatus, [Bank, Ingest, Coordinator], SMALL_MESSAGE_BYTES, 2 * MAX_STATEMENT_BYTES;
     ReadBlob -> (), [Bank, Operator, Ingest, Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     SubscribeToResult -> Arc<Endorsed<Certificate>>, [Bank], SMALL_MESSAGE_BYTES, MIB;

@@ -10,6 +10,7 @@ mod files;
 pub mod health;
 pub mod link_probe;
 pub mod operator;
+pub mod renewal;
 pub mod status;
 mod tasks;
 pub mod upload;

@@ -15,7 +15,9 @@ use proofgate_core::{
 };
 
 use crate::{
-    MIB, SMALL_MESSAGE_BYTES, define_rpcs, schema,
+    MIB, SMALL_MESSAGE_BYTES, define_rpcs,
+    renewal::{IdentityList, ListIdentities, PublishRenewals},
+    schema,
     status::{BankOutcome, ClusterStatus, RoundDetail},
 };
 
@@ -38,6 +40,8 @@ define_rpcs! {
     GetAdministration -> Administration, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
     GetRetained -> Retained, [Operator], SMALL_MESSAGE_BYTES, 256 * MIB;
     AddProposal -> (), [Operator], proofgate_core::state::MAX_PROPOSAL_BYTES, SMALL_MESSAGE_BYTES;
+    PublishRenewals -> (), [Operator], 64 * MIB, SMALL_MESSAGE_BYTES;
+    ListIdentities -> IdentityList, [Operator], SMALL_MESSAGE_BYTES, 256 * MIB;
     ListProposals -> ProposalList, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
 
     ReadState -> Bytes, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;

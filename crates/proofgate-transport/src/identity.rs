@@ -23,8 +23,8 @@ use crate::{
     Peer, Peers,
     connection_failure::NodeVerifier,
     pki::{
-        CA_CERTIFICATE_FILE, CERTIFICATE_FILE, ExpiringPeers, Expiry, KEY_FILE, PemKind, PkiError,
-        PrivateKey, decode_certificates,
+        CA_CERTIFICATE_FILE, CERTIFICATE_FILE, CertificateChain, ExpiringPeers, Expiry, KEY_FILE,
+        PemKind, PkiError, PrivateKey, decode_certificates,
         files::{read_key, replace_text},
         inspect_certificate, parse_certificate, parse_x509, read_certificates, read_pem,
         trust::{PROVIDER, TrustPeriod, TrustRoots, Verifier, build_verifier},
@@ -32,6 +32,8 @@ use crate::{
 };
 
 const EXPIRY_LOG_INTERVAL: Duration = Duration::from_secs(3_600);
+/// A certificate that is due is asked for this often in its remaining time, and at least once per [`EXPIRY_LOG_INTERVAL`].
+const RENEWAL_CHECK_COUNT: u32 = 50;
 /// An open connection is closed within twice this time once the authority of its peer is no longer trusted.
 const TRUST_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -52,6 +54,7 @@ struct Inner {
     /// When an open connection last had the files read.
     checked_at: Mutex<Instant>,
     expiry_logged_at: Mutex<Option<Instant>>,
+    renewal_checked_at: Mutex<Option<Instant>>,
     expiring_peers: ExpiringPeers,
     peers: Peers,
 }
@@ -91,6 +94,7 @@ impl Identity {
             current: Mutex::new((credentials, files)),
             checked_at: Mutex::new(Instant::now()),
             expiry_logged_at: Mutex::default(),
+            renewal_checked_at: Mutex::default(),
             expiring_peers: ExpiringPeers::default(),
             peers: Peers::default(),
         }));
@@ -128,6 +132,61 @@ impl Identity {
         replace_text(directory, CA_CERTIFICATE_FILE, &files.ca_certificates)?;
         replace_text(directory, CERTIFICATE_FILE, &files.certificate)?;
         Self::load(directory)
+    }
+
+    /// Returns whether to ask for a renewed certificate now, and if so counts that as done. It reads no file.
+    pub fn take_renewal_check(&self) -> bool {
+        let (expiry, mut checked_at) = (
+            self.0.current.lock().0.expiry,
+            self.0.renewal_checked_at.lock(),
+        );
+        let remaining = expiry.certificate.duration_since(SystemTime::now());
+        let interval =
+            (remaining.unwrap_or_default() / RENEWAL_CHECK_COUNT).min(EXPIRY_LOG_INTERVAL);
+        let is_due =
+            expiry.is_renewal_due() && checked_at.is_none_or(|it| it.elapsed() >= interval);
+        if is_due {
+            *checked_at = Some(Instant::now());
+        }
+        is_due
+    }
+
+    /// Returns the certificate that a new connection would use, with its intermediates.
+    pub fn get_certificate_pem(&self) -> String {
+        self.refresh_credentials();
+        self.0.current.lock().1.certificate.clone()
+    }
+
+    /// Installs the certificate in `pem` if it lasts longer than the present one, and returns whether it does. It fails
+    /// unless that is valid under the installed `ca.crt`, for this principal and this key.
+    pub fn install_renewal(&self, pem: &str) -> Result<bool, PkiError> {
+        let renewal = CertificateChain::parse(pem)?;
+        PkiError::check_principal(self.get_principal(), renewal.subject.principal)?;
+        let files = CertificateFiles {
+            certificate: renewal.pem,
+            ..CertificateFiles::read(&self.0.directory)?
+        };
+        let expiry = files
+            .build_verified_credentials(&self.0.signing_key)?
+            .expiry;
+        let is_later = expiry.get_earliest() > self.get_certificate_expiry();
+        if is_later {
+            replace_text(&self.0.directory, CERTIFICATE_FILE, &files.certificate)?;
+        }
+        Ok(is_later)
+    }
+
+    /// Records the certificate in `pem` as the one that `peer` has installed since it connected, if it is valid for its key.
+    pub fn record_installed(&self, peer: Peer, pem: &str) -> Result<(), PkiError> {
+        let installed = CertificateChain::parse(pem)?;
+        if installed.subject != peer {
+            return Err(PkiError::KeyMismatch("the key of the connection"));
+        }
+        self.verify_certificates(&installed.pem)?;
+        let chain = decode_certificates(&installed.pem)?;
+        let expiry = Expiry::from_chain(&chain, &self.refresh_credentials().authorities)?;
+        (self.0.expiring_peers).record_chain(peer.principal, chain, expiry);
+        Ok(())
     }
 
     /// Checks that this identity would accept a connection with each certificate in `pem`, except those of authorities.
@@ -191,7 +250,7 @@ impl Identity {
         self.refresh_credentials().expiry
     }
 
-    /// Returns the banks and operators that this identity serves, if their certificates expire.
+    /// Returns the certificates of the peers that this identity serves.
     pub fn get_expiring_peers(&self) -> &ExpiringPeers {
         &self.0.expiring_peers
     }

@@ -220,11 +220,8 @@ impl Server {
         let peer = parse_certificate(chain.first().ok_or("no certificate")?)?;
         let expiry = Expiry::from_chain(chain, &credentials.authorities)?;
         let (identity, chain) = (self.identity.clone(), chain.to_vec());
+        (identity.get_expiring_peers()).record_chain(peer.principal, chain.clone(), expiry);
         let distrusted = async move { identity.wait_until_distrusted(credentials, chain).await };
-        if matches!(peer.principal.role, Role::Bank | Role::Operator) {
-            let expiring_peers = self.identity.get_expiring_peers();
-            expiring_peers.record_connection(peer.principal, expiry);
-        }
         stream.get_mut().0.move_to_runtime(self.get_runtime(peer))?;
         let peer_traffic = self.identity.get_peers().get_traffic(peer.principal);
         stream.get_mut().0.peer_traffic = Some(peer_traffic);

@@ -18,7 +18,7 @@ use proofgate_transport::pki::{
 
 use crate::{
     files::write_file,
-    identity::{KeyOption, expand_directory},
+    identity::{KeyOption, expand_directory, read_chains},
     output::print_line,
 };
 
@@ -36,6 +36,21 @@ pub enum AuthorityCommand {
     },
     /// Issue certificates for signing requests; one invalid request refuses all
     Sign(SignOptions),
+    /// Issue new certificates for the keys and the names of valid ones, without requests; one invalid certificate refuses all
+    Renew {
+        /// The directory of the authority
+        #[arg(long, value_name = "DIRECTORY")]
+        authority: PathBuf,
+        /// The time until the new certificates expire
+        #[arg(long, default_value = DEFAULT_VALIDITY, value_parser = parse_duration)]
+        validity: Duration,
+        /// Receives all new certificates, for `operator publish-certificates`
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// A file from `operator certificates --output`, or other certificates or directories of them
+        #[arg(required = true)]
+        certificates: Vec<PathBuf>,
+    },
 }
 
 #[derive(Args)]
@@ -76,8 +91,34 @@ impl AuthorityCommand {
                     authority.join(CA_CERTIFICATE_FILE).display()
                 ))
             }
+            Self::Renew {
+                authority,
+                validity,
+                output,
+                certificates,
+            } => {
+                let (authority, chains) =
+                    (Authority::load(&authority)?, read_chains(&certificates)?);
+                let renewals = chains.iter().map(|chain| {
+                    (authority.renew_certificate(&chain.pem, validity))
+                        .with_context(|| format!("cannot renew {}", chain.subject.principal))
+                });
+                write_file(&output, renewals.collect::<anyhow::Result<String>>()?)?;
+                warn_about_expiry(&authority, validity);
+                let (count, path) = (chains.len(), output.display());
+                print_line(format_args!("wrote {count} certificates to {path}"))
+            }
             Self::Sign(options) => options.write_certificates(&options.sign_requests()?),
         }
+    }
+}
+
+fn warn_about_expiry(authority: &Authority, validity: Duration) {
+    if authority.get_expiry() < SystemTime::now() + validity.max(EXPIRY_WARNING_PERIOD) {
+        tracing::warn!(
+            "the authority's certificate expires at {}, and no certificate lasts longer; rotate the authority",
+            humantime::format_rfc3339_seconds(authority.get_expiry())
+        );
     }
 }
 
@@ -114,12 +155,7 @@ impl SignOptions {
             };
             sign().with_context(|| format!("cannot sign {}", path.display()))?;
         }
-        if authority.get_expiry() < SystemTime::now() + self.validity.max(EXPIRY_WARNING_PERIOD) {
-            tracing::warn!(
-                "the authority's certificate expires at {}, and no certificate lasts longer; rotate the authority",
-                humantime::format_rfc3339_seconds(authority.get_expiry())
-            );
-        }
+        warn_about_expiry(&authority, self.validity);
         Ok(certificates)
     }
 

@@ -9,7 +9,9 @@ use clap::{Args, Subcommand};
 use proofgate_core::{CoordinatorId, Member, Principal, Role};
 use proofgate_transport::{Identity, Peer, pki};
 
-pub use self::certificates::{expand_directory, list_visible_entries, read_subject, read_subjects};
+pub use self::certificates::{
+    expand_directory, list_visible_entries, read_chains, read_subject, read_subjects,
+};
 use crate::output::print_line;
 
 #[derive(Args)]

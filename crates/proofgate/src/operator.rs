@@ -1,6 +1,7 @@
 //! The operator's commands.
 
 mod actions;
+mod certificates;
 mod configure;
 pub mod listings;
 mod model_sources;
@@ -93,6 +94,14 @@ enum OperatorCommand {
         /// Print JSON
         #[arg(long)]
         json: bool,
+    },
+    /// Print when the certificate of each bank, node and operator expires, earliest first
+    Certificates(certificates::ListOptions),
+    /// Hand renewed certificates to the coordinators, from which their owners install them by themselves
+    PublishCertificates {
+        /// Files from `ca renew` or from another PKI, or directories of them; PEM or DER
+        #[arg(required = true)]
+        certificates: Vec<PathBuf>,
     },
     /// Print the promotions to each tag, oldest first
     Promotions {
@@ -236,6 +245,10 @@ impl OperatorOptions {
                     .try_for_each(|(node, Registration { key, site })| {
                         print_line(format_args!("{node} at site {site} with key {key}"))
                     })
+            }
+            OperatorCommand::Certificates(options) => options.run(&operator).await,
+            OperatorCommand::PublishCertificates { certificates } => {
+                certificates::publish_certificates(&operator, &certificates).await
             }
             OperatorCommand::Promotions { json } => {
                 listings::print_promotions(&operator, json).await

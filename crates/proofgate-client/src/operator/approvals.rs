@@ -188,7 +188,10 @@ impl Operator {
     }
 
     /// Sends `request` to every coordinator once, and returns [`MIN_RESPONSE_COUNT`] or more responses.
-    async fn call_all<R: Rpc + Clone>(&self, request: R) -> Result<Vec<R::Response>, Error> {
+    pub(super) async fn call_all<R: Rpc + Clone>(
+        &self,
+        request: R,
+    ) -> Result<Vec<R::Response>, Error> {
         let (committees, timeout) = (self.0.get_committees(), self.0.0.timeouts.request);
         let members = committees.get_latest().members.iter();
         let mut calls = FuturesUnordered::from_iter(members.map(async |member| {

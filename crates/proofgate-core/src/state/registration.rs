@@ -12,6 +12,22 @@ use crate::{
     Registration, Role, consortium::check_approval_threshold,
 };
 
+impl super::Roster {
+    /// Lists the key of every bank of this roster, every node and every operator that is not revoked.
+    pub fn list_pinned_keys(
+        &self,
+        registry: &crate::NodeRegistry,
+        chain: &super::OperatorChain,
+    ) -> std::collections::BTreeMap<Principal, PublicKey> {
+        let nodes = registry.list_nodes().map(|(node, entry)| (node, entry.key));
+        (self.list_keys().map(|(bank, key)| (bank.into(), key)))
+            .chain(nodes)
+            .chain(chain.list_operators())
+            .filter(|&(principal, _)| !self.is_revoked(principal))
+            .collect()
+    }
+}
+
 impl ClusterState {
     pub(super) fn check_registrations(
         &self,

@@ -18,6 +18,7 @@ use proofgate_proto::{
         ListRevokedCoordinators, LoadModel, Operate, ReadTranscript, Resolve, SUSPENSION_CAUSE,
         SignAnnouncement, SignReceipts,
     },
+    renewal::{GetRenewals, ListIdentities, PublishRenewals},
 };
 use proofgate_transport::{Peer, Router, Rpc, Status};
 
@@ -59,7 +60,7 @@ fn is_open(peer: &Peer, path: &str) -> bool {
 fn get_required_role(path: &str) -> OperatorRole {
     match path {
         // A blob is read by its hash, and a reader learns no hash but those of promoted models.
-        GetPromotion::PATH | ReadBlob::PATH => OperatorRole::Reader,
+        GetPromotion::PATH | ReadBlob::PATH | GetRenewals::PATH => OperatorRole::Reader,
         GetRound::PATH
         | AwaitCertificate::PATH
         | ListCertificates::PATH
@@ -72,9 +73,12 @@ fn get_required_role(path: &str) -> OperatorRole {
         | GetRoundDetail::PATH
         | ListBankOutcomes::PATH
         | GetAdministration::PATH
+        | ListIdentities::PATH
         | GetRetained::PATH => OperatorRole::Auditor,
         // The state machine checks each order too. An operator may submit what admins have approved.
-        Operate::PATH | LoadModel::PATH | FindOrder::PATH => OperatorRole::Operator,
+        Operate::PATH | LoadModel::PATH | FindOrder::PATH | PublishRenewals::PATH => {
+            OperatorRole::Operator
+        }
         _ => OperatorRole::Admin,
     }
 }

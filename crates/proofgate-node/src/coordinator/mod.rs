@@ -34,6 +34,7 @@ mod proof_copies;
 mod proposals;
 mod refusal_relay;
 mod rejoin;
+mod renewals;
 mod retained;
 mod revocation;
 mod round_reads;

@@ -285,7 +285,8 @@ async fn get_administration(
 impl OperatorApi {
     /// Adds the RPCs that concern the whole cluster, except for those that carry an order.
     pub fn add_shared_routes(self: &Arc<Self>, router: Router) -> Router {
-        (self.proposals.add_routes(router))
+        let renewals = super::renewals::RenewalStore::open(&self.node, &self.applied);
+        (renewals.add_routes(self.proposals.add_routes(router)))
             .route(self, find_order)
             .route(self, sign_charter)
     }

@@ -1,9 +1,10 @@
-//! Ends the warning about a client's certificate once the client has renewed it. It may never call this node again.
+//! Fetches this node's renewed certificate, and ends the warning about a client's once the client has renewed it. It may never call this node again.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use proofgate_core::{Principal, timeouts::PROBE_TIMEOUT};
+use proofgate_proto::renewal::renew_certificate;
 use proofgate_transport::{Peer, Status};
 use tokio::time::sleep;
 
@@ -11,14 +12,18 @@ use super::LeaderConnection;
 use crate::{monitor::EXPIRY_CHECK_INTERVAL, rpc::ListRenewedClients};
 
 impl LeaderConnection {
-    /// Asks the members about the clients whose certificates expire, while there are any.
+    /// Asks the members about the certificates that expire, while there are any.
     pub(super) async fn watch_renewals(&self) -> Infallible {
         let peers = self.node.identity.get_expiring_peers();
         loop {
             sleep(EXPIRY_CHECK_INTERVAL).await;
+            let (identity, members) = (&self.node.identity, self.list_members());
+            if identity.take_renewal_check() {
+                renew_certificate(identity, &self.node.client, &members).await;
+            }
             let expiring = peers.list_expiring().into_iter();
             let ages = expiring.map(|(client, age)| (client, age.as_millis() as u64));
-            let (request, members) = (ListRenewedClients(ages.collect()), self.list_members());
+            let request = ListRenewedClients(ages.collect());
             if request.0.is_empty() {
                 continue;
             }

@@ -9,7 +9,7 @@ use std::{
 use proofgate_core::{Principal, PublicKey, Role};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
-    KeyIdMethod, KeyUsagePurpose, PublicKeyData, SerialNumber, SigningKey,
+    KeyIdMethod, KeyUsagePurpose, PublicKeyData, SerialNumber, SigningKey, SubjectPublicKeyInfo,
 };
 use rustls::pki_types::{CertificateDer, UnixTime};
 use time::OffsetDateTime;
@@ -17,10 +17,11 @@ use x509_parser::extensions::ParsedExtension;
 
 use super::{
     CA_CERTIFICATE_FILE, CA_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, PemKind, PkiError, PrivateKey,
+    chain::encode_certificates,
     decode_certificates,
     files::{self, Durability, access_file},
     get_expiry, parse_x509, read_pem,
-    subject::{build_params, verify_request},
+    subject::{build_params, list_extra_names, parse_certificate, verify_request},
     trust::verify_chain,
 };
 
@@ -118,6 +119,22 @@ impl Authority {
         self.sign_certificate(request.params, &request.public_key, expected.role, validity)
     }
 
+    /// Returns a PEM certificate with the key and the names of the one in `pem`, which must be valid now under `ca.crt`.
+    pub fn renew_certificate(&self, pem: &str, validity: Duration) -> Result<String, PkiError> {
+        let (chain, roots) = (
+            decode_certificates(pem)?,
+            decode_certificates(&self.certificate_pem)?,
+        );
+        verify_chain(&chain[0], &chain[1..], &roots, UnixTime::now())?;
+        let (principal, parsed) = (
+            parse_certificate(&chain[0])?.principal,
+            parse_x509(&chain[0])?,
+        );
+        let params = build_params(principal, &list_extra_names(&parsed))?;
+        let public_key = SubjectPublicKeyInfo::from_der(parsed.public_key().raw)?;
+        self.sign_certificate(params, &public_key, principal.role, validity)
+    }
+
     fn sign_certificate(
         &self,
         mut params: CertificateParams,
@@ -141,11 +158,7 @@ impl Authority {
         let certificate = self.replace_issuer(params.signed_by(public_key, &self.issuer)?.der())?;
         let roots = std::slice::from_ref(&self.certificate);
         verify_chain(&certificate, &[], roots, UnixTime::now()).map_err(PkiError::Unusable)?;
-        let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
-        Ok(pem::encode_config(
-            &pem::Pem::new("CERTIFICATE", certificate.to_vec()),
-            config,
-        ))
+        Ok(encode_certificates([&certificate]))
     }
 
     /// Signs `certificate` again, with the bytes of the authority's subject as its issuer. Verifiers compare

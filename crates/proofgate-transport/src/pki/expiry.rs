@@ -7,14 +7,15 @@ use std::{
 
 use humantime::format_rfc3339_seconds;
 use parking_lot::Mutex;
-use proofgate_core::Principal;
+use proofgate_core::{Principal, Role};
 use rustls::pki_types::{CertificateDer, UnixTime};
 
-use super::{PkiError, get_expiry, parse_x509, trust::verify_chain};
+use super::{PkiError, chain::encode_certificates, get_expiry, parse_x509, trust::verify_chain};
 
 /// Warnings start this long before an authority expires, and no earlier for any other certificate.
 pub const EXPIRY_WARNING_PERIOD: Duration = Duration::from_secs(30 * 86_400);
-/// Automatic renewals are usually due with a third of the lifetime left, so they precede a warning at a quarter.
+/// A renewal is due with a third of the lifetime left, so it precedes a warning at a quarter.
+const RENEWAL_LIFETIME_DIVISOR: u32 = 3;
 const WARNING_LIFETIME_DIVISOR: u32 = 4;
 /// A peer that has not connected for this long has left, or has been revoked.
 const PEER_RETENTION: Duration = Duration::from_secs(7 * 86_400);
@@ -27,8 +28,7 @@ pub struct Expiry {
     pub certificate: SystemTime,
     /// The time after which its chain leads to no trusted authority: the end of an intermediate or of a root.
     pub authority: SystemTime,
-    /// How long before `certificate` its warnings start.
-    warning_period: Duration,
+    lifetime: Duration,
     is_intermediate: bool,
 }
 
@@ -75,8 +75,7 @@ impl Expiry {
         Ok(Self {
             certificate,
             authority,
-            warning_period: (lifetime.unwrap_or_default() / WARNING_LIFETIME_DIVISOR)
-                .min(EXPIRY_WARNING_PERIOD),
+            lifetime: lifetime.unwrap_or_default(),
             is_intermediate,
         })
     }
@@ -84,6 +83,11 @@ impl Expiry {
     /// Returns the earlier of the two times.
     pub fn get_earliest(&self) -> SystemTime {
         self.certificate.min(self.authority)
+    }
+
+    /// Returns whether the certificate is in the last third of its lifetime.
+    pub(crate) fn is_renewal_due(&self) -> bool {
+        self.certificate < SystemTime::now() + self.lifetime / RENEWAL_LIFETIME_DIVISOR
     }
 
     /// Returns what is about to expire, and what to do about it.
@@ -110,7 +114,10 @@ impl Expiry {
         let own = (self.certificate, "the certificate", "renew it");
         [
             (authority, EXPIRY_WARNING_PERIOD),
-            (own, self.warning_period),
+            (
+                own,
+                EXPIRY_WARNING_PERIOD.min(self.lifetime / WARNING_LIFETIME_DIVISOR),
+            ),
         ]
         .into_iter()
         .filter_map(|(entry, period)| (entry.0 < SystemTime::now() + period).then_some(entry))
@@ -122,54 +129,81 @@ impl Expiry {
     }
 }
 
-/// For each client of a node, the expiry of the chain of its latest connection, and the start of that connection.
+/// The chain that a peer has presented last, and when.
+struct Presented {
+    chain: Vec<CertificateDer<'static>>,
+    expiry: Expiry,
+    time: Instant,
+}
+
+/// The certificates of the peers of a node. Only those of banks and operators cause a warning: a node has its own.
 #[derive(Default)]
-pub struct ExpiringPeers(Mutex<BTreeMap<Principal, (Expiry, Instant)>>);
+pub struct ExpiringPeers(Mutex<BTreeMap<Principal, Presented>>);
 
 impl ExpiringPeers {
-    pub(crate) fn record_connection(&self, principal: Principal, expiry: Expiry) {
-        self.0.lock().insert(principal, (expiry, Instant::now()));
+    pub(crate) fn record_chain(
+        &self,
+        principal: Principal,
+        chain: Vec<CertificateDer<'static>>,
+        expiry: Expiry,
+    ) {
+        let time = Instant::now();
+        self.0.lock().insert(
+            principal,
+            Presented {
+                chain,
+                expiry,
+                time,
+            },
+        );
+    }
+
+    /// Lists the chain of every peer, as PEM, with the time since it was presented.
+    pub fn list_chains(&self) -> Vec<(String, Duration)> {
+        let peers = self.0.lock();
+        Vec::from_iter(
+            (peers.values()).map(|it| (encode_certificates(&it.chain), it.time.elapsed())),
+        )
     }
 
     /// Lists the clients whose certificate is about to expire, each with the age of its connection.
     pub fn list_expiring(&self) -> Vec<(Principal, Duration)> {
-        let peers = self.0.lock();
-        let expiring = peers.iter().filter(|(_, (expiry, _))| expiry.is_imminent());
-        Vec::from_iter(expiring.map(|(&peer, (_, connected_at))| (peer, connected_at.elapsed())))
+        Vec::from_iter((self.list_imminent().into_iter()).map(|(_, peer, age)| (peer, age)))
+    }
+
+    /// Does the same, with the time of each expiry.
+    fn list_imminent(&self) -> Vec<(SystemTime, Principal, Duration)> {
+        Vec::from_iter(self.0.lock().iter().filter_map(|(&peer, presented)| {
+            let (end, age) = (
+                presented.expiry.find_imminent()?.0,
+                presented.time.elapsed(),
+            );
+            let is_client = matches!(peer.role, Role::Bank | Role::Operator);
+            (is_client && age < PEER_RETENTION).then_some((end, peer, age))
+        }))
     }
 
     /// Returns whether `principal` has connected within `max_age` with a certificate that is not about to expire.
     pub fn has_renewed(&self, principal: Principal, max_age: Duration) -> bool {
-        self.0
-            .lock()
-            .get(&principal)
-            .is_some_and(|(expiry, connected_at)| {
-                !expiry.is_imminent() && connected_at.elapsed() <= max_age
-            })
+        (self.0.lock().get(&principal))
+            .is_some_and(|it| !it.expiry.is_imminent() && it.time.elapsed() <= max_age)
     }
 
     /// Removes `principal`, which another node has seen with a renewed certificate.
     pub fn remove_renewed(&self, principal: Principal) {
         let mut peers = self.0.lock();
-        if peers
-            .get(&principal)
-            .is_some_and(|(expiry, _)| expiry.is_imminent())
-        {
+        if (peers.get(&principal)).is_some_and(|it| it.expiry.is_imminent()) {
             peers.remove(&principal);
         }
     }
 
     /// Returns the count of the certificates that are about to expire, and those that expire first.
     pub fn describe_warning(&self) -> Option<String> {
-        let mut peers = self.0.lock();
-        peers.retain(|_, (_, connected_at)| connected_at.elapsed() < PEER_RETENTION);
-        let imminent = (peers.iter())
-            .filter_map(|(peer, (expiry, _))| Some((expiry.find_imminent()?.0, peer)));
-        let mut entries = Vec::from_iter(imminent);
+        let mut entries = self.list_imminent();
         entries.sort_unstable();
         let listed = entries.iter().take(MAX_LISTED_PEER_COUNT);
         let listed: Vec<_> = listed
-            .map(|&(time, peer)| format!("{peer} at {}", format_rfc3339_seconds(time)))
+            .map(|&(time, peer, _)| format!("{peer} at {}", format_rfc3339_seconds(time)))
             .collect();
         (!entries.is_empty()).then(|| {
             format!(

@@ -17,7 +17,8 @@ use zeroize::Zeroizing;
 
 use super::{
     PemKind, PkiError, PrivateKey,
-    encoding::{decode_pem, decode_text, has_mixed_encodings},
+    chain::encode_certificates,
+    encoding::{decode_certificates, decode_pem, decode_text, has_mixed_encodings},
     token::{TokenKey, URI_SCHEME},
 };
 
@@ -173,9 +174,7 @@ pub fn read_pem(path: &Path, kind: PemKind) -> Result<String, PkiError> {
 /// Reads the certificates in a PEM or DER file, and returns them as PEM. A private key beside them is left out.
 pub fn read_certificates(path: &Path) -> Result<String, PkiError> {
     let text = Zeroizing::new(read_pem(path, PemKind::Certificate)?);
-    let sections = access_file(path, || decode_pem(&text, PemKind::Certificate))?;
-    let label = PemKind::Certificate.list_labels()[0];
-    let sections = Vec::from_iter(sections.into_iter().map(|der| pem::Pem::new(label, der)));
-    let config = pem::EncodeConfig::new().set_line_ending(pem::LineEnding::LF);
-    Ok(pem::encode_many_config(&sections, config))
+    Ok(encode_certificates(&access_file(path, || {
+        decode_certificates(&text)
+    })?))
 }

@@ -4,6 +4,7 @@
 //! `coordinator-1.proofgate.invalid`.
 
 mod authority;
+mod chain;
 mod encoding;
 mod expiry;
 pub(crate) mod files;
@@ -19,6 +20,7 @@ use std::{
 };
 
 pub use authority::{Authority, issue_identity};
+pub use chain::CertificateChain;
 pub(crate) use encoding::decode_certificates;
 pub use encoding::{PemKind, read_text};
 pub use expiry::{EXPIRY_WARNING_PERIOD, ExpiringPeers, Expiry};

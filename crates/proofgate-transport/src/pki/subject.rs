@@ -1,6 +1,6 @@
 //! The names and the key in a signing request or a certificate.
 
-use std::{path::Path, time::SystemTime};
+use std::{net::IpAddr, path::Path, time::SystemTime};
 
 use ed25519_dalek::{VerifyingKey, pkcs8::DecodePublicKey};
 use proofgate_core::{Principal, PublicKey};
@@ -79,6 +79,22 @@ pub(crate) fn parse_certificate(der: &[u8]) -> Result<Peer, PkiError> {
         _ => None,
     });
     parse_subject(dns_names, certificate.public_key().raw)
+}
+
+/// Lists the DNS names and the IP addresses in `certificate`, except the name of its principal.
+pub(super) fn list_extra_names(certificate: &X509Certificate) -> Vec<String> {
+    let extension = certificate.subject_alternative_name().ok().flatten();
+    let names = extension.iter().flat_map(|san| &san.value.general_names);
+    Vec::from_iter(names.filter_map(|name| {
+        match *name {
+            GeneralName::DNSName(name) if !is_reserved_name(name) => Some(name.to_owned()),
+            GeneralName::IPAddress(bytes) => (<[u8; 4]>::try_from(bytes).map(IpAddr::from))
+                .or_else(|_| <[u8; 16]>::try_from(bytes).map(IpAddr::from))
+                .ok()
+                .map(|address| address.to_string()),
+            _ => None,
+        }
+    }))
 }
 
 /// Returns the subject of a PEM certificate, without verifying its issuer or validity.

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use proofgate_transport::{
     Identity, Peer,
-    pki::{self, PemKind},
+    pki::{self, CertificateChain, PemKind},
 };
 
 /// A larger file in a directory is not searched for certificates.
@@ -38,6 +38,22 @@ pub fn read_subjects(
         );
     }
     Ok(subjects)
+}
+
+/// Returns every certificate in `paths` with the intermediates of its file, without verifying it.
+pub fn read_chains(paths: &[PathBuf]) -> anyhow::Result<Vec<CertificateChain>> {
+    let mut chains = Vec::new();
+    for path in paths {
+        for file in expand_directory(path, PemKind::Certificate)? {
+            let parsed = CertificateChain::parse_all(&pki::read_certificates(&file)?);
+            chains.extend(parsed.with_context(|| file.display().to_string())?);
+        }
+    }
+    ensure!(
+        !chains.is_empty(),
+        "the files have only certificates of authorities"
+    );
+    Ok(chains)
 }
 
 /// Returns the subject of the only certificate at `path`, as [`read_subjects`] does.

@@ -21,12 +21,15 @@ use crate::support::{
 
 /// The RPCs that each role adds to those of the role before it.
 const RPCS_BY_ROLE: [(OperatorRole, &str); 4] = [
-    (OperatorRole::Reader, "GetPromotion ReadBlob"),
+    (OperatorRole::Reader, "GetPromotion ReadBlob GetRenewals"),
     (
         OperatorRole::Auditor,
-        "GetRound AwaitCertificate ListCertificates GetAnnouncement ListOrders ReadProof GetChainHead ListRevokedCoordinators GetStatus GetRoundDetail ListBankOutcomes GetAdministration GetRetained",
+        "GetRound AwaitCertificate ListCertificates GetAnnouncement ListOrders ReadProof GetChainHead ListRevokedCoordinators GetStatus GetRoundDetail ListBankOutcomes GetAdministration GetRetained ListIdentities",
     ),
-    (OperatorRole::Operator, "Operate LoadModel FindOrder"),
+    (
+        OperatorRole::Operator,
+        "Operate LoadModel FindOrder PublishRenewals",
+    ),
     (OperatorRole::Admin, "SignCharter ReadState"),
 ];
 /// Their handlers check the caller, or the signatures in the request.

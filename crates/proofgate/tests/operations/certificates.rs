@@ -1,13 +1,14 @@
 //! Certificate files as people save them, expiry, and the rotation of the authority.
 
-use proofgate_core::Principal;
+use proofgate_core::{BankId, Principal};
+use proofgate_transport::Identity;
 
 use crate::support::{
     assert_contains,
     cluster::{TestCluster, create_long_settings, create_settings},
     command::Shell,
     load::Load,
-    parse_principal,
+    parse_principal, wait_until, wait_until_ready,
 };
 
 fn encode_utf16(text: &str) -> Vec<u8> {
@@ -152,6 +153,83 @@ async fn a_bank_and_the_operator_are_warned_before_the_certificate_of_the_bank_e
             })
         })
         .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn banks_and_nodes_install_the_renewals_that_an_operator_publishes() {
+    let cluster = TestCluster::create(1, 1, create_long_settings());
+    let nodes = ["coordinator-2", "ingest-1", "verifier-1"].map(parse_principal);
+    let mut machines = Vec::from(nodes.map(|node| (node, cluster.get_node_shell(node))));
+    machines.extend([1, 2, 3].map(|id| (BankId(id).into(), cluster.get_bank_shell(id))));
+    for (principal, shell) in &machines {
+        cluster.issue_certificate(shell, *principal, "4m");
+    }
+    let cluster = cluster.start_nodes().await;
+    cluster.open_round().await;
+    let get_model = "proofgate model get --output model.safetensors";
+    for (_, bank) in &machines[3..] {
+        bank.run_script(get_model);
+    }
+    cluster.run_operator("revoke bank-3");
+    let authority = cluster.get_directory().get_authority_path();
+    let shell = (cluster.operator_shell).with_variable("AUTHORITY", authority.display());
+    let listed = cluster.run_operator("certificates --expiring 60d --output due.pem");
+    assert_eq!(listed.matches(" expires at ").count(), 5, "{listed}");
+    assert_contains(&listed, "bank-4 has not connected");
+    assert!(!listed.contains("bank-3") && !listed.contains("coordinator-1"));
+
+    let renew = r#"proofgate ca renew --authority "$AUTHORITY""#;
+    for (script, expected) in [
+        (
+            "proofgate ca create --authority other; proofgate ca renew --authority other due.pem --output x",
+            "cannot renew",
+        ),
+        (
+            &format!(
+                "{renew} ../banks/3/identity/identity.crt --output x; proofgate operator publish-certificates x"
+            ),
+            "bank-3 is not for its enrolled or pinned key",
+        ),
+        (
+            "proofgate identity request bank-1 --identity other > bank-1.csr
+            proofgate ca sign --authority other --role bank --output other bank-1.csr
+            proofgate operator publish-certificates other/bank-1.crt",
+            "UnknownIssuer",
+        ),
+    ] {
+        shell.expect_error(script, expected);
+    }
+    shell.run_script(&format!("{renew} due.pem --output renewed.pem"));
+    // The coordinator that bank 1 calls first misses the publication.
+    cluster.kill_node(nodes[0]);
+    assert_contains(
+        &cluster.run_operator("publish-certificates renewed.pem"),
+        "5 certificates",
+    );
+    cluster.start_node(nodes[0]).unwrap();
+    wait_until_ready(cluster.get_monitor_address(nodes[0])).await;
+    let listed = cluster.run_operator("certificates --expiring 60d --output due.pem");
+    assert_contains(&listed, "; a renewal until ");
+    assert_eq!(shell.read_text("due.pem"), "");
+
+    // Bank 1 runs commands, and bank 2 keeps its connections.
+    let bank = cluster.open_bank(BankId(2)).unwrap();
+    wait_until("no certificate is due", async || {
+        machines[3].1.run_script(get_model);
+        bank.get_session().get_round().await.unwrap();
+        !cluster
+            .run_operator("certificates --expiring 60d")
+            .contains("expire")
+    })
+    .await;
+    for (principal, machine) in &machines[..5] {
+        let identity = Identity::load(&machine.directory.join("identity")).unwrap();
+        assert_eq!(
+            identity.get_expiry().describe_warning(),
+            None,
+            "{principal}"
+        );
+    }
 }
 
 /// Runs the steps of the operator guide.

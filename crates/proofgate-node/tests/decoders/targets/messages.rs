@@ -33,6 +33,7 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     rpc::EncryptMaskSum, rpc::StoreBlob,
     rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
     rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::ListRenewedClients, rpc::GetRestartOrder, rpc::GetRestart,
+    proofgate_proto::renewal::GetRenewals, proofgate_proto::renewal::PublishRenewals, proofgate_proto::renewal::ListIdentities,
     bank::GetPromotion, operator::AddProposal, operator::ListProposals,
     operator::GetRetained, operator::ReadState, operator::ReadTranscript, operator::LimitSeals, operator::SignReceipts,
     operator::SignAnnouncement, operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
