@@ -35,9 +35,9 @@ The tests are in `proofgate-core/tests/scenarios/approvals*` (S) and `proofgate/
 | 3 | The threshold falls only with `t` sites | `SetApprovalThreshold` needs the higher of both values. The first head covers the founding threshold and sites, so no order verifies under an edited `consortium.toml` | S `orders_do_not_verify_*` |
 | 4 | An approval applies once | The index of a step is the number of orders in the chain with that proposal. The submitter's order id plays no part, so using up an id blocks nothing | S `steps_apply_once_*` |
 | 5 | A quorum always remains | The approval of a key that the operation demotes does not count, so `t` sites survive each order. Setting `t` needs `t + 1` sites | S `others_replace_*` |
-| 6 | One key cannot invalidate a proposal, except one that registers a node (finding 4 below) | A proposal depends on approved orders, on its approvers' own withdrawals and on time | S `steps_apply_once_*`, `proposal_ends_*` |
+| 6 | One key cannot invalidate a proposal, without a hacked coordinator (finding 4 below) | A proposal depends on approved orders, on its approvers' own withdrawals and on time | S `steps_apply_once_*`, `proposal_ends_*` |
 | 7 | One key cannot starve its revocation | See "The race for the head" | S `one_key_neither_*`, O `key_that_keeps_moving_*` |
-| 8 | One key cannot fill a queue | 16 proposals per key; a complete proposal is always admitted; files need no pool. 16 MiB of chain per key between approved orders | S `one_key_cannot_grow_*` |
+| 8 | One key cannot fill a queue | 16 proposals per key; a complete proposal is always admitted; files need no pool. 16 MiB of chain per pinned key | S `one_key_cannot_grow_*` |
 | 9 | One key cannot freeze or restart | `check_freeze` verifies the approvals. A restart's chain is replayed, and its signer must be that of the last `Evict`, who must be an approver | S `eviction_needs_*`, O `two_sites_evict_*` |
 | 10 | An eviction cannot return to a time of less authority | See "Evictions drop orders" | S `sole_admin_of_the_past_*` |
 | 11 | A site cannot have a sum unmasked and then abort | After its seal, a signer consents only if the chain has an approved abort of that round | S `sealed_round_*` |
@@ -208,7 +208,8 @@ The reviewer has not seen these changes. Its reproductions were not run again; t
 | 1 | Fixed. A member whose own chain has any step of the proposal checks the eviction against that chain. I had reasoned only about chains that lack the `Evict`. The command also ends with a withdrawal, which closes the proposal | S `eviction_needs_*`, with the intermediate chain; O `two_sites_evict_*` |
 | 2 | Fixed. A restart needs approvals that have not expired by the member's clock, unless the member has recorded it or two peers offer it. A freeze is no exception: an attempt that failed for the same epoch would admit an expired approval of another eviction. The path through two peers has no test | S `backdated_restart_*` |
 | 3 | Fixed. `sign_proposal` refuses an expiry beyond 7 days and an hour. `--offline` requires `--approved-orders`, and both modes run one check of the count | O `two_sites_approve_*` |
-| 4 | Open; claim 6 and the docs are corrected. Taking a key or an id away from a node would end the rule that a registered key never changes, on which stored evidence rests. A signature of the node's key in `Register` would prevent the taking of keys, and needs a new operation | |
+| 4 | Fixed as far as claim 7 is: an honest coordinator logs no order without approvals that takes the id or the key of a node in an open proposal. A site whose coordinator is hacked too can still log it, and is evicted. Taking a key or an id away from a node would end the rule that a registered key never changes, on which stored evidence rests. Letting two nodes share a key would let the taker present the other's signatures as its own site's. A signature of the node's key in `Register` would cover keys and not ids, and needs a further file from each node | O `key_that_keeps_moving_*` |
 | 5 | Fixed. The latest *approved* order on the node decides; otherwise the site would drain it again itself, and then undrain it | S `site_cannot_end_*` |
-| 6, 7 | Open, and in the threat model. The proposed fixes look right; there was no time for them | |
-| 8 | The docs recommend `--site`, and describe `withdraw FILE`. Withdrawing by a digest alone, and the two messages, are open | |
+| 6 | Fixed. Only a `SetOperator` for a key resets its quota, so the chain grows by 16 MiB per approved pinning at most, and needs no alarm | S `one_key_cannot_grow_*` |
+| 7 | Fixed. `LimitSeals` carries the evicted coordinator and the approvals, and has no effect unless `check_eviction` passes and they have not expired | O `two_sites_evict_*` |
+| 8 | Fixed. The docs recommend `--site`. `approve` prints the whole digest, and `withdraw` takes it. Both messages are corrected | O `two_sites_evict_*`, `auditor_reads_*` |

@@ -23,5 +23,7 @@ if [ "$role" = coordinator ] && [ ! -e consortium.toml ] && grep -qF "$(grep sig
     proofgate setup install "$principal" received || { rm -f consortium.toml; exit 1; }
     rm -r received
 fi
-proofgate identity install "$certificates/$principal.crt" --ca-certificate "$certificates/ca.crt"
+# The node may have installed a published renewal, and the ConfigMap's certificate may have expired since.
+proofgate identity install "$certificates/$principal.crt" --ca-certificate "$certificates/ca.crt" ||
+    proofgate identity install identity/identity.crt --ca-certificate "$certificates/ca.crt"
 cp -f "$certificates/consortium.toml" consortium.toml

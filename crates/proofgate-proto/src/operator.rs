@@ -46,7 +46,7 @@ define_rpcs! {
 
     ReadState -> Bytes, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
     ReadTranscript -> MemberState, [Operator], SMALL_MESSAGE_BYTES, MAX_STATE_BYTES;
-    LimitSeals -> SealProgress, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    LimitSeals -> SealProgress, [Operator], 4 * SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Freeze -> Report, [Operator], MAX_STATE_BYTES, MIB;
     Resolve -> SignedSettlement, [Operator], MAX_STATE_BYTES, MIB;
     SignReceipts -> Signed<AcceptanceBatch>, [Operator], 16 * MIB, SMALL_MESSAGE_BYTES;
@@ -195,10 +195,16 @@ pub struct ReadTranscript {
     pub with_receipts: bool,
 }
 
-/// Lets one coordinator seal no round after this one, while an eviction waits for that round to finish.
-/// As in [`Freeze`] and [`Resolve`], the last field selects the signer of a further task.
+/// Lets one coordinator seal no round after this one, while an eviction waits for that round to finish. It has
+/// no effect unless the caller may evict that coordinator, with these approvals. As in [`Freeze`] and [`Resolve`], the
+/// task selects the signer of a further task.
 #[derive(Clone, Debug)]
-pub struct LimitSeals(pub u64, pub Option<TaskId>);
+pub struct LimitSeals(
+    pub u64,
+    pub Option<TaskId>,
+    pub CoordinatorId,
+    pub Option<Approvals>,
+);
 
 /// Starts an eviction on one coordinator: it stops signing and leaves Raft, and reports what it has signed.
 /// The transcript has the committees and the operators' chain. The approvals are absent if one admin suffices.

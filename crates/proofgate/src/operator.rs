@@ -63,8 +63,8 @@ enum OperatorCommand {
     Apply(proposals::ApplyOptions),
     /// Void this admin's approval of a proposal that has not been applied
     Withdraw {
-        /// The id that `pending` prints, or a file from `propose --output`
-        #[arg(value_name = "ID|FILE")]
+        /// The id that `pending` prints, the digest that `approve` has printed, or a file from `propose --output`
+        #[arg(value_name = "ID|DIGEST|FILE")]
         proposal: PathBuf,
     },
     /// Print the approval threshold, and the role and the site of every operator's key

@@ -7,7 +7,7 @@ pub use proofgate_core::eviction::EvictionOptions;
 use proofgate_core::{
     Certificate, CoordinatorId, Member, Registration, TaskId,
     eviction::{Driver, DriverKeys, Request, Response, Step},
-    state::{Operation, SignedProposal},
+    state::{Approvals, Operation, SignedProposal},
     timeouts::EVICTION_POLL_INTERVAL,
 };
 use proofgate_proto::{
@@ -69,6 +69,7 @@ impl Operator {
             self.0.get_identity(),
             proposal.as_ref().map(SignedProposal::compute_id),
         );
+        let approvals = proposal.as_ref().map(|it| it.approvals.clone());
         let keys = DriverKeys {
             operator: identity.get_principal(),
             signing_key: Box::new(identity.get_signer()),
@@ -120,8 +121,10 @@ impl Operator {
                 }
                 Step::Wait(wake_time) => wake_time,
                 Step::Send(members, request) => {
-                    let send =
-                        |member| self.send_request(member, driver.get_task(), request.clone());
+                    let authority = (evicted, approvals.as_ref());
+                    let send = |member| {
+                        self.send_request(member, driver.get_task(), request.clone(), authority)
+                    };
                     (calls, failure) = (members.into_iter().map(send).collect(), None);
                     continue;
                 }
@@ -180,6 +183,7 @@ impl Operator {
         member: Member,
         task: Option<TaskId>,
         request: Request,
+        (evicted, approvals): (CoordinatorId, Option<&Approvals>),
     ) -> Result<(CoordinatorId, Response), Error> {
         let member = &member;
         let response = match request {
@@ -187,7 +191,8 @@ impl Operator {
                 Response::State((self.call_member(member, ReadTranscript { with_receipts })).await?)
             }
             Request::LimitSeals(round) => {
-                Response::Progress(self.call_member(member, LimitSeals(round, task)).await?)
+                let request = LimitSeals(round, task, evicted, approvals.cloned());
+                Response::Progress(self.call_member(member, request).await?)
             }
             Request::Freeze(eviction, transcript, approvals) => Response::Report(
                 (self.call_member(member, Freeze(eviction, transcript, approvals, task))).await?,

@@ -12,8 +12,8 @@ use crate::{
     Principal, Signed, SigningError, Statement, TaskId, encoding,
     signer::{Eviction, Report, SealProgress},
     state::{
-        Approvals, ClusterState, Operation, OperationError, Order, ReceiptBatch, Restart,
-        RestartOrder, SignedProposal, Transcript,
+        Approvals, AuthorityError, ClusterState, Operation, OperationError, Order, ReceiptBatch,
+        Restart, RestartOrder, SignedProposal, Transcript,
     },
     timeouts::{EVICTION_ABSENCE_TIMEOUT, EVICTION_POLL_INTERVAL, compute_finish_timeout},
 };
@@ -497,7 +497,11 @@ impl Driver {
             })?;
             (self.state.get_authority().with_chain(&chain))
                 .check_order(&order)
-                .map_err(OperationError::from)?;
+                .map_err(|error| match error {
+                    // A coordinator shows its orders to no other role.
+                    AuthorityError::NotPinned(operator) => EvictionError::NotAnAdmin(operator),
+                    error => OperationError::from(error).into(),
+                })?;
             chain.push(order.into());
         }
         Ok(chain.get_orders().to_vec())

@@ -10,6 +10,8 @@ use crate::{CoordinatorId, signer::Denial, state::OperationError};
 pub enum EvictionError {
     #[error("the cluster has pinned no operator's key; run `proofgate operator upgrade` first")]
     AwaitsUpgrade,
+    #[error("only an admin can evict, and no coordinator that has answered knows {0} as one")]
+    NotAnAdmin(crate::Principal),
     #[error("coordinator {0} is not in the committee; to evict it all the same, pass --non-member")]
     NeverAMember(CoordinatorId),
     #[error(

@@ -15,7 +15,7 @@ use crate::{
 const MAX_SIGNATURE_COUNT: usize = 64;
 /// Under an approval threshold above 1, the limit on an order without approvals.
 const MAX_UNAPPROVED_ORDER_BYTES: usize = 64 << 10;
-/// The limit on all such orders of one key since the latest approved order: about 90,000 orders to resume. One key
+/// The limit on all such orders of one key since admins last pinned it: about 90,000 orders to resume. One key
 /// must not grow the chain until it no longer fits a message, since an eviction sends it.
 const MAX_UNAPPROVED_BYTES_PER_KEY: u64 = 16 << 20;
 
@@ -58,7 +58,7 @@ pub enum AuthorityError {
     #[error("an order without approvals has {0} bytes; the limit is {MAX_UNAPPROVED_ORDER_BYTES}")]
     TooLong(usize),
     #[error(
-        "{0} has signed {MAX_UNAPPROVED_BYTES_PER_KEY} bytes of orders since the last approved one; any approved order resets that count"
+        "{0} has signed {MAX_UNAPPROVED_BYTES_PER_KEY} bytes of orders without approvals; admins reset that count by repeating its `add-operator`"
     )]
     QuotaExceeded(Principal),
 }

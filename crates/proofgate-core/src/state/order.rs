@@ -95,7 +95,7 @@ pub struct OperatorChain {
     pub(crate) grants: BTreeMap<Principal, Grant>,
     /// `None` until `consortium.toml` or an order sets it. One admin then suffices.
     pub(crate) approval_threshold: Option<u32>,
-    /// Under a threshold above 1, the length of each operator's orders since the latest approved one.
+    /// Under a threshold above 1, the length of each operator's orders without approvals since its key was last pinned.
     pub(crate) unapproved_bytes: BTreeMap<Principal, u64>,
 }
 
@@ -240,9 +240,7 @@ impl OperatorChain {
 
     /// Appends `order`, which is verified, names the head and has taken effect.
     pub(crate) fn push(&mut self, order: Arc<Signed<Order>>) {
-        if order.statement.approvals.is_some() {
-            self.unapproved_bytes.clear();
-        } else if self.get_approval_threshold() > 1 {
+        if order.statement.approvals.is_none() && self.get_approval_threshold() > 1 {
             *self.unapproved_bytes.entry(order.signer).or_default() +=
                 encoding::count_bytes(&order) as u64;
         }
@@ -259,6 +257,7 @@ impl OperatorChain {
                 if self.get_key(principal).is_none() {
                     self.added_keys.insert(principal, operator.key);
                 }
+                self.unapproved_bytes.remove(&principal);
                 self.grants.insert(principal, grant.clone());
             }
             &Operation::SetApprovalThreshold(threshold) => {

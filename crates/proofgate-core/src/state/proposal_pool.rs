@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Authority, AuthorityError, SignedProposal};
-use crate::{Digest, Principal};
+use super::{Authority, AuthorityError, Operation, SignedProposal};
+use crate::{Digest, Principal, PublicKey};
 
 /// The limit on the encoding of a proposal in a pool. It can enroll 100,000 banks.
 pub const MAX_PROPOSAL_BYTES: usize = 4 << 20;
@@ -68,16 +68,43 @@ impl ProposalPool {
 
     /// Removes the proposals that are applied, expired or superseded, and those without a valid approval.
     pub fn remove_closed(&mut self, authority: Authority, unix_time_s: u64) {
-        self.0.retain(|_, (_, proposal)| {
-            let error = authority.check_proposal(proposal, unix_time_s).err();
-            error.as_ref().is_none_or(is_temporary)
-                && !authority.list_approvers(&proposal.approvals).is_empty()
-        });
+        (self.0).retain(|_, (_, proposal)| is_open(authority, proposal, unix_time_s));
     }
 
     /// Lists the proposals.
     pub fn list_proposals(&self) -> impl Iterator<Item = &SignedProposal> {
         self.0.values().map(|(_, proposal)| proposal)
+    }
+
+    /// Returns the id of an open proposal that would fail after `operation`, because that registers the id of one of its
+    /// nodes with another key, or its key under another id. The coordinator logs no such order without approvals.
+    pub fn find_preempted_proposal(
+        &self,
+        authority: Authority,
+        operation: &Operation,
+        unix_time_s: u64,
+    ) -> Option<Digest> {
+        let Operation::Register(nodes) = operation else {
+            return None;
+        };
+        let keys = BTreeMap::from_iter(nodes.iter().map(|(node, entry)| (*node, entry.key)));
+        let owners = BTreeMap::from_iter(nodes.iter().map(|(node, entry)| (entry.key, *node)));
+        let is_taken = |node: Principal, key: PublicKey| {
+            keys.get(&node).is_some_and(|&taken| taken != key)
+                || owners.get(&key).is_some_and(|&owner| owner != node)
+        };
+        let is_preempted = |proposed: &Operation| match proposed {
+            Operation::Register(nodes) => (nodes.iter()).any(|(node, it)| is_taken(*node, it.key)),
+            Operation::AddCoordinator(new) | Operation::ReplaceCoordinator { new, .. } => {
+                is_taken(new.id.into(), new.signing_key)
+            }
+            _ => false,
+        };
+        let preempted = self.0.iter().find(|(_, (_, proposal))| {
+            (proposal.list_remaining(authority.chain).iter()).any(is_preempted)
+                && is_open(authority, proposal, unix_time_s)
+        });
+        preempted.map(|(&id, _)| id)
     }
 
     /// Returns the id of a fully approved proposal that revokes or demotes `operator`, or an operator of its site. The
@@ -103,6 +130,12 @@ impl ProposalPool {
         });
         blocking.map(|(&id, _)| id)
     }
+}
+
+fn is_open(authority: Authority, proposal: &SignedProposal, unix_time_s: u64) -> bool {
+    let error = authority.check_proposal(proposal, unix_time_s).err();
+    error.as_ref().is_none_or(is_temporary)
+        && !authority.list_approvers(&proposal.approvals).is_empty()
 }
 
 /// Returns whether further approvals, or a coordinator that catches up, can end `error`.

@@ -452,6 +452,12 @@ fn one_key_cannot_grow_the_chain_without_limit() {
     cluster
         .order_approved(&[1, 2], &create_enrollment([1]))
         .unwrap();
+    assert_eq!(cluster.order_alone(4, &Operation::Pause), exceeded);
+    let chain = &cluster.state.operator_chain;
+    let key = chain.get_key(get_operator(4)).unwrap();
+    let grant = chain.get_grant(get_operator(4)).unwrap();
+    let pinning = Operation::SetOperator(OperatorKey { id: 4, key }, grant);
+    cluster.order_approved(&[1, 2], &pinning).unwrap();
     cluster.order_alone(4, &Operation::Pause).unwrap();
 }
 

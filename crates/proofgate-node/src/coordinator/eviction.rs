@@ -326,10 +326,19 @@ impl Evictor {
     async fn limit_seals(
         self: Arc<Self>,
         peer: Peer,
-        LimitSeals(last_round, task): LimitSeals,
+        LimitSeals(last_round, task, evicted, approvals): LimitSeals,
     ) -> Result<SealProgress, Status> {
         let signer = self.signers.get_signer(task)?;
-        if check_operator(&self.applied.read(), &peer, OperatorRole::Admin).is_err() {
+        let is_authorized = {
+            let (state, approvals) = (self.applied.read(), approvals.as_ref());
+            check_operator(&state, &peer, OperatorRole::Admin).is_ok()
+                && (state
+                    .get_authority()
+                    .check_eviction(peer.principal, evicted, approvals))
+                .is_ok()
+                && approvals.is_none_or(|it| it.check_expiry(get_unix_time_s()).is_ok())
+        };
+        if !is_authorized {
             return signer.run_step(|signer, _| Ok(signer.get_seal_progress()));
         }
         failpoint::trigger("seals_limited");

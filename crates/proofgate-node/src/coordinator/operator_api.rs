@@ -308,15 +308,13 @@ impl OperatorApi {
     /// but has no clock and no proposals.
     pub fn refuse_unauthorized(&self, order: &Signed<Order>) -> Option<OrderOutcome> {
         let (operator, statement) = (order.signer, &order.statement);
-        let blocking_id = self.proposals.find_blocking_proposal(operator);
+        let conflict = self.proposals.find_conflict(operator, &statement.operation);
         let state = self.applied.read_cluster();
         if state.find_operation(statement.id).is_some() {
             return None;
         }
-        let cause = match (&statement.approvals, blocking_id) {
-            (None, Some(id)) => format!(
-                "the approved proposal {id:.32} revokes a key of the site of {operator}; apply or withdraw it first"
-            ),
+        let cause = match (&statement.approvals, conflict) {
+            (None, Some(conflict)) => conflict,
             // `log_order` answers these.
             _ if statement.previous != state.operator_chain.get_head()
                 || state.operator_chain.get_key(operator).is_none() =>

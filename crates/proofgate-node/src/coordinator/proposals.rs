@@ -75,10 +75,19 @@ impl ProposalStore {
             .route(self, Self::list_proposals)
     }
 
-    /// See [`ProposalPool::find_blocking_proposal`].
-    pub fn find_blocking_proposal(&self, operator: Principal) -> Option<Digest> {
+    /// Returns why an open proposal keeps `operator` from ordering `operation` without approvals, if one does.
+    pub fn find_conflict(&self, operator: Principal, operation: &Operation) -> Option<String> {
         let (pool, state) = (self.pool.lock(), self.applied.read());
-        pool.find_blocking_proposal(state.get_authority(), operator, get_unix_time_s())
+        let (authority, now) = (state.get_authority(), get_unix_time_s());
+        if let Some(id) = pool.find_blocking_proposal(authority, operator, now) {
+            return Some(format!(
+                "the approved proposal {id:.32} revokes a key of the site of {operator}; apply or withdraw it first"
+            ));
+        }
+        let id = pool.find_preempted_proposal(authority, operation, now)?;
+        Some(format!(
+            "the open proposal {id:.32} names the id or the key of one of the nodes; choose another id, or use `propose`"
+        ))
     }
 
     /// Returns the state that follows from the orders of the log or, after a lost disk, of the order record.

@@ -35,7 +35,7 @@ impl VerifyOptions {
         let (data, mut defects) = archive.read_verified(&consortium).await?;
         let (orders, certificates) = (data.chain.get_orders(), &data.certificates);
         audit::verify_replacements(orders, certificates)?;
-        (data.chain).verify_promotions(consortium.cluster_id, certificates)?;
+        (data.chain).verify_promotions(data.committees.get_latest().cluster_id, certificates)?;
         print_line(format_args!(
             "verified: the chains of {} certificates and of {} orders",
             certificates.len(),

@@ -129,8 +129,14 @@ fn merge_settings(
     for key in unset_keys {
         let path = parse_key(key).with_context(|| format!("--unset {key:?} is not a TOML key"))?;
         let known = (path.iter()).try_fold(&known_keys, |value, name| value.get(name));
+        // An empty table has no key in either.
+        let is_table = || {
+            let mut extended = table.clone();
+            merge_tables(&mut extended, format!("{key} = {{}}").parse()?);
+            anyhow::Ok(extended.try_into::<RoundSettings>()?)
+        };
         ensure!(
-            known.is_some(),
+            known.is_some() || is_table().is_ok(),
             "--unset {key:?} names no setting; `proofgate operator settings` prints them, and a key in a table is written as training.bits"
         );
         remove_key(&mut table, &path);

@@ -107,7 +107,7 @@ impl ApproveOptions {
             operator.sign_proposal(&mut proposal)?;
             write_proposal(&target.proposal, &proposal)?;
             return print_line(format_args!(
-                "approved; with enough approvals, `proofgate operator apply {name}` orders it"
+                "signed, which counts only if this key is an admin's; with enough approvals, `proofgate operator apply {name}` orders it"
             ));
         }
         let (proposals, mut proposal) = find_proposal(operator, &target.proposal).await?;
@@ -235,10 +235,13 @@ pub async fn print_pending(operator: &Operator, json: bool) -> anyhow::Result<()
     })
 }
 
-/// Voids this admin's approval of the proposal that `name` is the id or the file of.
+/// Voids this admin's approval of the proposal that `name` is the id, the whole digest or the file of.
 pub async fn withdraw_approval(operator: &Operator, name: &Path) -> anyhow::Result<()> {
-    let operation =
-        Operation::WithdrawApproval(find_proposal(operator, name).await?.1.compute_id());
+    let id = match name.to_str().and_then(|text| text.parse().ok()) {
+        Some(digest) => digest,
+        None => find_proposal(operator, name).await?.1.compute_id(),
+    };
+    let operation = Operation::WithdrawApproval(id);
     operator.operate(operation.clone()).await?;
     print_line(format_args!("done: {operation}"))
 }
@@ -301,8 +304,10 @@ fn print_proposal(proposal: &SignedProposal, proposals: Option<&Proposals>) -> a
     print_heading(proposal, proposals)?;
     let statement = &proposal.approvals.proposal;
     print_line(format_args!(
-        "  for cluster {}, after its first {} approved orders",
-        statement.cluster_id, statement.approved_order_count
+        "  for cluster {}, after its first {} approved orders\n  digest {}",
+        statement.cluster_id,
+        statement.approved_order_count,
+        proposal.compute_id()
     ))?;
     for (operation, step) in proposal.operations.iter().zip(1..) {
         let summary = escape_text(&operation.to_string()).to_string();

@@ -4,14 +4,15 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use proofgate_client::{Operator, OperatorConfig};
 use proofgate_core::{
-    OperatorRole, Principal, Role,
+    CoordinatorId, OperatorRole, Principal, Registration, Role, SiteId,
     state::{Operation, SignedProposal},
 };
+use proofgate_proto::operator::LimitSeals;
 use proofgate_sim::workload::Topology;
 use proofgate_transport::{Code, pki};
 
 use crate::support::{
-    DIMENSION, assert_contains,
+    DIMENSION, TIMEOUT, assert_contains,
     cluster::{TestCluster, create_settings},
     command::Shell,
     parse_principal,
@@ -184,7 +185,12 @@ async fn auditor_reads_and_exports_but_orders_nothing() {
             "has the role auditor",
         );
     }
-    auditor.expect_error("proofgate operator evict coordinator-1", "operator-3");
+    for shell in [&reader, &auditor] {
+        shell.expect_error(
+            "proofgate operator evict coordinator-1",
+            "only an admin can evict",
+        );
+    }
     assert_contains(
         &auditor.run_script("proofgate operator keys"),
         "operator-2 is reader for the tasks \"default\"",
@@ -340,6 +346,30 @@ async fn key_that_keeps_moving_the_head_is_revoked_and_replaced() {
         certificate.display()
     );
     successor.expect_error(&format!("{register} 3"), "admins of 2 sites");
+    let id = propose(
+        &first,
+        &format!("register '{}' --site 1", certificate.display()),
+    );
+    let key = pki::inspect_certificate(&std::fs::read_to_string(&certificate).unwrap());
+    let other_key = open_operator(&successor)
+        .get_session()
+        .get_identity()
+        .get_public_key();
+    for (node, key) in [
+        (parse_principal("verifier-11"), key.unwrap().public_key),
+        (verifier, other_key),
+    ] {
+        let taking = Operation::Register(vec![(
+            node,
+            Registration {
+                key,
+                site: SiteId(4),
+            },
+        )]);
+        let error = open_operator(&successor).operate(taking).await.unwrap_err();
+        assert_contains(&error.to_string(), &format!("the open proposal {id}"));
+    }
+    cluster.run_operator(&format!("withdraw {id}"));
     successor.run_script(&format!(
         "{register} 4; proofgate operator drain {verifier}"
     ));
@@ -353,6 +383,25 @@ async fn key_that_keeps_moving_the_head_is_revoked_and_replaced() {
 async fn two_sites_evict_a_third_without_a_leader() {
     let (cluster, [first, second, third, fourth]) = start_shared_cluster().await;
     cluster.run_round(&cluster.open_banks()).await;
+    let (failpoint, admin) = (
+        cluster.get_directory().get_path().join("seals_limited"),
+        open_operator(&fourth),
+    );
+    std::fs::write(&failpoint, "fail").unwrap();
+    let (session, limit) = (
+        admin.get_session(),
+        LimitSeals(0, None, CoordinatorId(1), None),
+    );
+    let member = proofgate_proto::get_endpoint(&session.get_committees().get_latest().members[0]);
+    (session.get_client().call(&member, limit, TIMEOUT).await).unwrap();
+    assert!(!failpoint.with_extension("fired").exists());
+
+    // An admin that has lost the file of a proposal withdraws by its digest.
+    let output = first.run_script("proofgate operator propose pause --output ../lost.proposal");
+    let digest = &output.split_once("digest ").unwrap().1[..64];
+    cluster.run_operator(&format!("withdraw {digest}"));
+    assert_contains(&approve(&second, "../lost.proposal"), "pending: 1 of 2");
+
     let [stopped, evicted] = ["coordinator-3", "coordinator-4"].map(parse_principal);
     for node in [stopped, evicted] {
         cluster.kill_node(node);
@@ -361,6 +410,7 @@ async fn two_sites_evict_a_third_without_a_leader() {
     assert_contains(&approve(&fourth, &id), "pending: 1 of 2");
     cluster.start_node(stopped).unwrap();
     assert_contains(&approve(&second, &id), "done: evict coordinator 4");
+    assert!(failpoint.with_extension("fired").exists());
     assert_contains(&cluster.run_operator("keys"), "(revoked)");
     assert_contains(
         &cluster.run_operator("log"),

@@ -208,4 +208,11 @@ async fn worsened_metric_raises_an_alarm_until_the_model_is_rolled_back() {
     cluster
         .wait_for_status("the alarm has ended", has_ended)
         .await;
+    let unset = "configure --unset training.alarm_on_fall --unset training.alarm_on_rise";
+    assert_contains(&cluster.run_operator(unset), "quality: 0.5 -> unset");
+    assert_contains(&cluster.run_operator(unset), "no setting changes");
+    (cluster.operator_shell).expect_error(
+        "proofgate operator configure --unset training.alarm_on_fal",
+        "names no setting",
+    );
 }

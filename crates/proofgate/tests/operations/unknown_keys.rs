@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use futures::future::join_all;
 use proofgate_core::{
-    BankId, BankSigned, Outcome, Principal, Refusal, Role,
+    BankId, BankSigned, CoordinatorId, Outcome, Principal, Refusal, Role,
     state::{Operation, SignedProposal},
 };
 use proofgate_node::rpc::Heartbeat;
@@ -245,7 +245,7 @@ async fn unpinned_keys_read_no_state_and_hold_no_seal() {
     let limit_seals = async || {
         let calls = endpoints
             .iter()
-            .map(|it| operator.call(it, LimitSeals(0, None), TIMEOUT));
+            .map(|it| operator.call(it, LimitSeals(0, None, CoordinatorId(1), None), TIMEOUT));
         join_all(calls)
             .await
             .into_iter()
