@@ -89,7 +89,7 @@ impl Archive {
         is_writer: bool,
     ) -> anyhow::Result<Self> {
         let mut archive = Self {
-            store: Store::open(location, consortium.cluster_id, is_writer)?,
+            store: Store::open(location, consortium.cluster_id)?,
             keys: BTreeSet::new(),
             damaged_keys: BTreeSet::new(),
         };

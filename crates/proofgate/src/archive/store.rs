@@ -1,84 +1,118 @@
 //! The objects of one task, in a directory or in an S3 bucket.
 
+use std::{fs, path::PathBuf};
+
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{
     ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
-    local::LocalFileSystem,
     path::Path,
     prefix::PrefixStore,
 };
+use proofgate_client::refuse_url;
 use proofgate_core::Digest;
+use proofgate_transport::pki::sync_directory;
+
+use crate::{
+    files::{read_bytes, write_file},
+    identity::list_visible_entries,
+};
 
 /// The limit on one request, which may carry a model of 4 GiB.
 const DEFAULT_TIMEOUT: &str = "10m";
 const MAX_RETRY_COUNT: usize = 4;
 
 pub struct Store {
-    objects: Box<dyn ObjectStore>,
+    backend: Backend,
     /// The URL or the path of the task's objects.
     pub location: String,
 }
 
+enum Backend {
+    Directory(PathBuf),
+    Bucket(Box<dyn ObjectStore>),
+}
+
 impl Store {
-    /// Opens the objects of `task` under `location`, which is `s3://BUCKET/PREFIX` or a directory. That is created
-    /// if `is_writer`.
-    pub fn open(location: &str, task: Digest, is_writer: bool) -> anyhow::Result<Self> {
+    /// Opens the objects of `task` under `location`, which is `s3://BUCKET/PREFIX` or a directory.
+    pub fn open(location: &str, task: Digest) -> anyhow::Result<Self> {
         let task = task.to_string();
-        let objects: Box<dyn ObjectStore> = match location.split_once("://") {
+        let backend = match location.split_once("://") {
             Some(("s3", path)) => {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
                 ensure!(!bucket.is_empty(), "{location} names no bucket");
                 let store = configure_bucket(AmazonS3Builder::from_env(), bucket)?.build()?;
-                Box::new(PrefixStore::new(store, Path::parse(prefix)?.join(&*task)))
+                let prefix = Path::parse(prefix)?.join(&*task);
+                Backend::Bucket(Box::new(PrefixStore::new(store, prefix)))
             }
-            None => Box::new(PrefixStore::new(
-                open_directory(location, is_writer)?,
-                &*task,
-            )),
             Some(("file", path)) if path.starts_with('/') => {
-                Box::new(PrefixStore::new(open_directory(path, is_writer)?, &*task))
+                Backend::Directory(PathBuf::from(path).join(&task))
             }
-            Some(_) => {
-                bail!("the archive is {location}; expected s3://BUCKET/PREFIX or a directory")
+            None if !location.is_empty() => {
+                refuse_url(location.as_ref()).context(location.to_owned())?;
+                Backend::Directory(PathBuf::from(location).join(&task))
             }
+            _ => bail!("the archive is {location:?}; expected s3://BUCKET/PREFIX or a directory"),
         };
         let location = format!("{}/{task}", location.trim_end_matches('/'));
-        Ok(Self { objects, location })
+        Ok(Self { backend, location })
     }
 
     /// Lists the keys that start with `kind/`.
     pub async fn list_keys(&self, kind: &str) -> anyhow::Result<Vec<String>> {
-        let keys = (self.objects.list(Some(&kind.into()))).map_ok(|it| it.location.to_string());
-        (keys.try_collect().await).with_context(|| format!("cannot list {}/{kind}", self.location))
+        let list = async {
+            match &self.backend {
+                Backend::Directory(root) if !root.join(kind).try_exists()? => Ok(Vec::new()),
+                Backend::Directory(root) => {
+                    let paths = list_visible_entries(&root.join(kind))?;
+                    let names = paths.iter().filter_map(|path| path.file_name());
+                    Ok(names
+                        .map(|name| format!("{kind}/{}", name.display()))
+                        .collect())
+                }
+                Backend::Bucket(bucket) => {
+                    let keys = (bucket.list(Some(&kind.into()))).map_ok(|it| it.location.into());
+                    anyhow::Ok(keys.try_collect().await?)
+                }
+            }
+        };
+        (list.await).with_context(|| format!("cannot list {}/{kind}", self.location))
     }
 
     pub async fn read_object(&self, key: &str) -> anyhow::Result<Bytes> {
-        let read = async { self.objects.get(&Path::parse(key)?).await?.bytes().await };
-        (read.await).with_context(|| format!("cannot read {}/{key}", self.location))
+        match &self.backend {
+            Backend::Directory(root) => Ok(read_bytes(&root.join(key))?.into()),
+            Backend::Bucket(bucket) => {
+                let read = async { bucket.get(&Path::parse(key)?).await?.bytes().await };
+                (read.await).with_context(|| format!("cannot read {}/{key}", self.location))
+            }
+        }
     }
 
-    /// Writes an object durably and whole, unless `key` exists. It is then that of another writer.
+    /// Writes an object durably and whole, unless `key` exists. Another writer has then written the same bytes.
     pub async fn create_object(&self, key: &str, bytes: Bytes) -> anyhow::Result<()> {
-        let (path, mode) = (key.into(), PutMode::Create.into());
-        match self.objects.put_opts(&path, bytes.into(), mode).await {
-            Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
-            Err(error) => Err(error).context(format!("cannot write {}/{key}", self.location)),
-        }
+        let result = match &self.backend {
+            Backend::Directory(root) if root.join(key).exists() => Ok(()),
+            Backend::Directory(root) => {
+                let path = std::path::absolute(root.join(key))?;
+                write_file(&path, bytes)?;
+                // Those of the kind, the task and the archive may be new too.
+                let mut directories = path.ancestors().skip(1).take(3);
+                directories
+                    .try_for_each(sync_directory)
+                    .map_err(anyhow::Error::from)
+            }
+            Backend::Bucket(bucket) => {
+                match (bucket.put_opts(&key.into(), bytes.into(), PutMode::Create.into())).await {
+                    Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
+                    Err(error) => Err(error.into()),
+                }
+            }
+        };
+        result.with_context(|| format!("cannot write {}/{key}", self.location))
     }
-}
-
-fn open_directory(path: &str, is_writer: bool) -> anyhow::Result<LocalFileSystem> {
-    let open = || {
-        proofgate_client::refuse_url(path.as_ref())?;
-        if is_writer {
-            std::fs::create_dir_all(path)?;
-        }
-        anyhow::Ok(LocalFileSystem::new_with_prefix(path)?.with_fsync(true))
-    };
-    open().with_context(|| format!("cannot open the archive {path}"))
 }
 
 /// Without credentials, the library would wait for the metadata service of EC2, on any machine.
