@@ -24,3 +24,20 @@ outlasts its issuer.
 
 The roster holds keys, not certificates, so the operator cannot know when a bank's certificate expires. Storing the expiry in the roster would go stale with each renewal, which needs no operation.
 Nodes see the certificate in every handshake, so they raise the alarm for the banks that connect to them.
+
+## Renewal
+
+A renewal took a request from each of 3,000 banks and a certificate back, every year.
+
+| Option | Verdict |
+|---|---|
+| An online authority, as with ACME or EST | Puts the authority's key on a server, and one site would run it |
+| Certificates in the operators' chain | 2 MB a year in every audit bundle, for data that verifies by itself |
+| The authority signs every pinned key | An operator pins its site's nodes alone, so it could have any key certified |
+| **The authority signs the valid certificates that coordinators have seen; coordinators hold the results** | Chosen. The authority stays offline, and trusts only its own earlier signature. An owner trusts only its own `ca.crt` |
+
+A bank asks only the coordinator that has just answered it, which asks the others. Asking all four itself would cost three TLS handshakes per command for a third of each year, and many of those commands run in the deadline's burst.
+
+A node's connections outlive its certificate, so a handshake does not show that it has renewed. The request therefore carries the installed certificate, and is repeated after an installation.
+
+What the coordinators have seen is not stored. An admin who has not connected since they started is listed as unknown.

@@ -1,6 +1,6 @@
 //! The objects of one task, in a directory or in an S3 bucket.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;

@@ -108,7 +108,7 @@ async fn archive_and_restore(cluster: TestCluster, auditor: &Shell) {
         test -e export/models/2.safetensors -a ! -e export/models/3.safetensors"#,
     );
 
-    let restored = TestCluster::create_with_banks(Default::default(), 0, create_settings());
+    let restored = TestCluster::create(0, 0, create_settings());
     for node in restored.list_nodes(Role::Coordinator) {
         restored.start_node(node).unwrap();
     }
@@ -190,6 +190,7 @@ async fn gap_is_an_alarm_and_fails_the_verification() {
     let auditor = auditor.with_variable("ARCHIVE", "archive");
     let hash = train_model(&cluster).await;
     expire_model(&cluster, &hash).await;
+    cluster.operator.get_session().get_round().await.unwrap();
     let (round, gap) = (
         cluster.operator.get_session().get_ended_round(),
         "of the rounds 1 to",

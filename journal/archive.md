@@ -1,0 +1,37 @@
+# The archive
+
+## The problem
+
+A cluster keeps two hours of rounds. An export had to be repeated in time by someone's cron job, rewrote its index on each run, stored each model twice (as itself, and in the next round's bundle), and told nobody when it
+fell behind. `--output s3://bucket/x` created a directory named `s3:`. A restore needed a new authority and 3,000 new certificates.
+
+## The layout
+
+The options were compared on paper.
+
+| Option | Verdict |
+|---|---|
+| The export's layout on a bucket | Its commit is a rename, and its index is rewritten and grows with every round. Neither suits a store that keeps every version |
+| Numbered segments with the new statements of each pass, signed by the auditor | Writers race for the next number, a fork of the orders needs a rule for truncation, and the signature adds nothing that the statements lack |
+| **One object per signed statement, and blobs by hash** | Chosen. Every write is idempotent, so there is no lock, no index and no recovery. What is missing is a function of the statements and the listing |
+
+A statement's key ends in its checksum. With the number alone, a damaged or forged object would hold the key of the real one for good, and the two forks of an evicted leader's orders would collide.
+
+Reading needed no new logic: `Salvage::merge_transcripts` already links statements that come with gaps, forks and forgeries, and a salvage already writes an export from any source. So a restore can also combine an archive
+that lags with a surviving disk. The writer uses the export's `read_retained` and `ClusterSource`, and the verification its audit of a stored bundle.
+
+A writer writes data first and certificates last, and a reader lists in the opposite order, so a crash or a concurrent verification sees a lag and not a gap.
+
+An archive that begins late lacks the first rounds. A marker object could say where it begins, but whoever can delete rounds could move it too. `--since` is the verifier's own statement instead.
+
+## Dependencies
+
+`object_store` with `aws` added 85 packages to the lock file. Its `fs` feature turned on `extra_traits` of `libc`, which rebuilds nearly every dependency, so a directory uses the existing atomic write instead. `url` brought ICU;
+`idna_adapter` 1.0 has none. About 20 crates remain to be built. Without credentials the library asks the metadata service of EC2, so the command refuses to start unless a source is named.
+
+## A restore under the same authority
+
+The old guide demanded a new authority because revocations were lost with the log. Since every key is pinned, a certificate alone grants nothing, and the restore repeats the revocations (`RevokeKeys`, `Revoke`), so that nobody enrolls
+such a key again by mistake. The confirmation of the roster is the restore's own approval: no round can open without a model, and the model is a later step of that proposal than the banks.
+
+An old node's certificate stays valid until it expires. Clients verify a node's name and not its key, so its holder could pose as the new node of that name if it also controlled the network. The guide says to reuse no revoked id.
