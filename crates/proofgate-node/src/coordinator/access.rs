@@ -60,7 +60,7 @@ fn is_open(peer: &Peer, path: &str) -> bool {
 fn get_required_role(path: &str) -> OperatorRole {
     match path {
         // A blob is read by its hash, and a reader learns no hash but those of promoted models.
-        GetPromotion::PATH | ReadBlob::PATH | GetRenewals::PATH => OperatorRole::Reader,
+        GetPromotion::PATH | ReadBlob::PATH => OperatorRole::Reader,
         GetRound::PATH
         | AwaitCertificate::PATH
         | ListCertificates::PATH
@@ -144,6 +144,11 @@ impl AccessGuard {
 
     fn check_key(&self, peer: &Peer, path: &str) -> Result<(), Status> {
         match peer.principal.role {
+            // A certificate belongs to no task.
+            Role::Operator if path == GetRenewals::PATH => check_pinned_key(
+                peer,
+                self.applied.read().operator_chain.get_key(peer.principal),
+            ),
             Role::Operator => check_operator(&self.applied.read(), peer, get_required_role(path)),
             _ => check_pinned_key(peer, self.find_key(peer)),
         }

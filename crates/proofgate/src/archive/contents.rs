@@ -89,7 +89,7 @@ impl Archive {
         is_writer: bool,
     ) -> anyhow::Result<Self> {
         let mut archive = Self {
-            store: Store::open(location, consortium.cluster_id)?,
+            store: Store::open(location, Digest(consortium.get_task_id().0))?,
             keys: BTreeSet::new(),
             damaged_keys: BTreeSet::new(),
         };

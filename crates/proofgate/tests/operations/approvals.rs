@@ -22,7 +22,7 @@ use crate::support::{
 
 /// The RPCs that each role adds to those of the role before it.
 const RPCS_BY_ROLE: [(OperatorRole, &str); 4] = [
-    (OperatorRole::Reader, "GetPromotion ReadBlob GetRenewals"),
+    (OperatorRole::Reader, "GetPromotion ReadBlob"),
     (
         OperatorRole::Auditor,
         "GetRound AwaitCertificate ListCertificates GetAnnouncement ListOrders ReadProof GetChainHead ListRevokedCoordinators GetStatus GetRoundDetail ListBankOutcomes GetAdministration GetRetained ListIdentities",
@@ -34,7 +34,7 @@ const RPCS_BY_ROLE: [(OperatorRole, &str); 4] = [
     (OperatorRole::Admin, "SignCharter ReadState"),
 ];
 /// Their handlers check the caller, or the signatures in the request.
-const SELF_CHECKING_RPCS: &str = "ListTasks AddProposal ListProposals ReadTranscript LimitSeals Freeze Resolve SignReceipts SignAnnouncement InstallRestart";
+const SELF_CHECKING_RPCS: &str = "GetRenewals ListTasks AddProposal ListProposals ReadTranscript LimitSeals Freeze Resolve SignReceipts SignAnnouncement InstallRestart";
 
 /// Creates the directory of `operator-ID`, with a certificate that no order names.
 pub fn create_operator(cluster: &TestCluster, id: u32) -> Shell {
