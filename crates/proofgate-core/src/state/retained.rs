@@ -81,8 +81,8 @@ impl ClusterState {
     }
 
     /// Adds the announcements that `other` holds and this state retains. A snapshot from the leader, or the
-    /// state of a restart, thus makes no coordinator delete a model or an audit record. Returns whether any was missing.
-    pub fn merge_announcements(&mut self, other: &Self) -> bool {
+    /// state of a restart, thus makes no coordinator delete a model or an audit record.
+    pub fn merge_announcements(&mut self, other: &Self) {
         let archived = other.archive.iter().map(|round| &round.announcement);
         let offered = other.retained_announcements.iter().chain(archived);
         let missing = offered.filter(|announcement| {
@@ -90,15 +90,12 @@ impl ClusterState {
                 && self.is_certified_announcement(announcement)
         });
         let missing = Vec::from_iter(missing.cloned());
-        let has_missing = !missing.is_empty();
-        if has_missing {
+        if !missing.is_empty() {
             self.retain_announcements(missing);
         }
         let tasks =
             (self.tasks.iter_mut()).filter_map(|(id, task)| Some((task, other.tasks.get(id)?)));
-        tasks.fold(has_missing, |has_missing, (task, other)| {
-            task.merge_announcements(other) || has_missing
-        })
+        tasks.for_each(|(task, other)| task.merge_announcements(other));
     }
 
     /// Moves the rounds that are older than `retained_rounds` ended ones out of the archive.

@@ -1,6 +1,7 @@
 //! The replicated log: openraft with its storage and transport.
 
 mod applied;
+mod certificate_files;
 mod clock_watch;
 mod config;
 mod conversions;
@@ -26,6 +27,8 @@ mod routes;
 mod salvage;
 mod signatures;
 mod snapshot;
+#[cfg(test)]
+mod snapshot_tests;
 mod state_machine;
 #[cfg(test)]
 mod tests;

@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use futures::{
     FutureExt, Stream, StreamExt,
     future::{self, BoxFuture},
@@ -27,6 +26,7 @@ use super::{
     DiskOwner, RaftTypes, Vote, WriteClaim,
     log_store::MAX_APPEND_BYTES,
     message_check::{check_append_response, check_term},
+    snapshot::{StoredState, encode_snapshot},
     timers::SharedElectionTimer,
     types::{Snapshot, estimate_entry_bytes},
     write_claims::WriteClaims,
@@ -186,7 +186,7 @@ impl Connection {
 }
 
 impl RaftNetworkV2<RaftTypes> for Connection {
-    type SnapshotData = Bytes;
+    type SnapshotData = Arc<StoredState>;
 
     async fn append_entries(
         &mut self,
@@ -255,8 +255,10 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
-        let request = RaftSnapshot(self.create_envelope(), vote, snapshot.meta);
-        let chunks = split_into_chunks(snapshot.snapshot);
+        let request = RaftSnapshot(self.create_envelope(), vote, snapshot.meta.clone());
+        let bytes =
+            crate::node::run_blocking(move || encode_snapshot(&snapshot.meta, &snapshot.snapshot));
+        let chunks = split_into_chunks(bytes.await);
         let upload =
             self.network
                 .snapshot_client

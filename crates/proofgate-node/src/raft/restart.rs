@@ -13,7 +13,7 @@ use proofgate_core::{
 
 use super::{
     DiskOwner, LogId, SnapshotMeta, Vote,
-    snapshot::{SnapshotStore, StoredState, encode_snapshot},
+    snapshot::{SnapshotStore, StoredState},
     types::REJOINED_BIT,
     write_counter::verify_checksum,
 };
@@ -89,6 +89,5 @@ pub(super) fn write_first_snapshot(directory: &Path, restart: &Restart) -> anyho
         last_log_id,
         last_membership: StoredMembership::new(last_log_id, membership),
     };
-    let bytes = encode_snapshot(&meta, &StoredState::Current(state));
-    Ok(SnapshotStore::new(directory).write(&meta, &bytes)?)
+    Ok(SnapshotStore::new(directory).write(&meta, &StoredState::Current(state))?)
 }

@@ -116,10 +116,6 @@ async fn handle_snapshot(
         }
         bytes.extend_from_slice(&chunk);
     }
-    let snapshot = Snapshot {
-        meta,
-        snapshot: bytes.into(),
-    };
     let _exclusive = replica.snapshot_install.write().await;
     // A leader commits without AppendEntries, and the snapshot would undo what it commits during the
     // check. After this, the replica follows the sender, or has a higher vote and refuses the snapshot.
@@ -140,17 +136,15 @@ async fn handle_snapshot(
         .wait_for_index(committed.map_or(0, |log_id| log_id.index))
         .await?;
     let check = {
-        let (replica, meta, bytes) = (
-            replica.clone(),
-            snapshot.meta.clone(),
-            snapshot.snapshot.clone(),
-        );
-        let sender = peer.principal;
-        move || replica.check_snapshot(sender, &vote, &meta, &bytes)
+        let (replica, meta, sender) = (replica.clone(), meta.clone(), peer.principal);
+        move || replica.check_snapshot(sender, &vote, &meta, &bytes.into())
     };
-    run_blocking(check)
-        .await
-        .map_err(|error| replica.refuse_message(&peer, error))?;
+    let state =
+        (run_blocking(check).await).map_err(|error| replica.refuse_message(&peer, error))?;
+    let snapshot = Snapshot {
+        meta,
+        snapshot: Arc::new(state),
+    };
     failpoint::wait_while_armed("snapshot_checked").await;
     replica.add_claim(replica.raft.install_full_snapshot(vote, snapshot).await)
 }
@@ -201,17 +195,17 @@ impl Replica {
         vote: &Vote,
         meta: &SnapshotMeta,
         bytes: &Bytes,
-    ) -> Result<(), MessageError> {
+    ) -> Result<StoredState, MessageError> {
         check_snapshot_meta(meta, vote, self.get_committed_for(vote))?;
         let describe = |cause: &dyn Display| MessageError::InvalidSnapshot(cause.to_string());
-        let (stored_meta, state) = decode_received_snapshot(bytes).map_err(|error| {
+        let (stored_meta, received) = decode_received_snapshot(bytes).map_err(|error| {
             self.node.monitor.report_unreadable_message(sender, &error);
             MessageError::UnreadableSnapshot(error.to_string())
         })?;
         if stored_meta != *meta {
             return Err(describe(&"its metadata differs from the message's"));
         }
-        let state = match state {
+        let state = match received.clone() {
             StoredState::Current(state) => state,
             StoredState::V1(state) => state.upgrade(),
         };
@@ -227,10 +221,10 @@ impl Replica {
             .last_log_id
             .is_none_or(|log_id| log_id.index <= own_index)
         {
-            return Ok(());
+            return Ok(received);
         }
         let checked = state.check_snapshot(&self.node.consortium, &own);
-        checked.map_err(|error| match error {
+        checked.map(|()| received).map_err(|error| match error {
             StateError::Discards(subject) => MessageError::IncompleteSnapshot(subject),
             error => describe(&error),
         })

@@ -14,10 +14,11 @@ use tracing::{instrument::WithSubscriber, subscriber::NoSubscriber};
 
 use super::{
     CommandBatch,
+    certificate_files::CertificateFiles,
     log_record::Change,
     log_store::decode_record,
     record_file::scan_records,
-    snapshot::{SnapshotStore, decode_received_snapshot, decode_snapshot},
+    snapshot::{SnapshotStore, StoredState, decode_stored_snapshot},
     state_machine::StateMachine,
     types::Entry,
     verify_checksum,
@@ -39,19 +40,25 @@ pub(crate) async fn salvage_log(
     snapshot: Bytes,
 ) -> (Vec<Transcript>, LogExtent) {
     let payload = snapshot.slice(size_of::<Digest>().min(snapshot.len())..);
-    let stored = match verify_checksum(&snapshot) {
-        Ok(_) => decode_snapshot(&payload),
-        Err(_) => decode_received_snapshot(&payload),
-    };
-    let is_snapshot_damaged =
-        !snapshot.is_empty() && (stored.is_err() || verify_checksum(&snapshot).is_err());
+    let is_intact = verify_checksum(&snapshot).is_ok();
+    let mut transcripts = Vec::new();
+    let stored =
+        match decode_stored_snapshot(&payload, is_intact, &mut CertificateFiles::new(directory)) {
+            // No entry applies to a state with a gap in its certificates, but its statements verify by themselves.
+            Ok((_, StoredState::Current(state), Err(error))) => {
+                tracing::warn!("cannot read {error}");
+                transcripts.push(state.to_transcript(false));
+                None
+            }
+            decoded => decoded.ok().map(|(meta, state, _)| (meta, state)),
+        };
+    let is_snapshot_damaged = !snapshot.is_empty() && (stored.is_none() || !is_intact);
     if is_snapshot_damaged {
         tracing::warn!("the snapshot in {} is damaged", directory.display());
     }
-    let mut state_machine =
-        StateMachine::new(SnapshotStore::new(directory), consortium, stored.ok());
+    let mut state_machine = StateMachine::new(SnapshotStore::new(directory), consortium, stored);
     let applied = state_machine.applied.clone();
-    let mut transcripts = vec![applied.read().to_transcript(false)];
+    transcripts.push(applied.read().to_transcript(false));
     let first_index = state_machine
         .get_meta()
         .last_log_id

@@ -13,7 +13,8 @@ use proofgate_core::{
 };
 
 use super::{
-    LogId, SnapshotMeta, open_error::OpenError, types::Snapshot, write_counter::verify_checksum,
+    LogId, SnapshotMeta, certificate_files::CertificateFiles, open_error::OpenError,
+    write_counter::verify_checksum,
 };
 use crate::{
     failpoint,
@@ -21,11 +22,15 @@ use crate::{
     schema,
 };
 
+/// That of a whole snapshot, as one node sends it to another.
 const FORMAT_VERSION: u8 = 2;
+/// That of a stored snapshot that names [`CertificateFiles`].
+const SPLIT_FORMAT_VERSION: u8 = 3;
 
 /// The state of a snapshot. It keeps version 1 until a command of this release has been applied.
 #[allow(clippy::large_enum_variant, reason = "one value exists at a time")]
-pub(super) enum StoredState {
+#[derive(Clone)]
+pub(crate) enum StoredState {
     Current(ClusterState),
     V1(v1::ClusterState),
 }
@@ -50,7 +55,7 @@ pub(super) fn decode_received_snapshot(
     decode_snapshot(bytes)
 }
 
-pub(super) fn decode_snapshot(bytes: &Bytes) -> Result<(SnapshotMeta, StoredState), DecodeError> {
+fn decode_snapshot(bytes: &Bytes) -> Result<(SnapshotMeta, StoredState), DecodeError> {
     match bytes.first() {
         Some(1) => {
             encoding::decode_versioned(1, bytes).map(|(meta, state)| (meta, StoredState::V1(state)))
@@ -60,63 +65,83 @@ pub(super) fn decode_snapshot(bytes: &Bytes) -> Result<(SnapshotMeta, StoredStat
     }
 }
 
+/// Decodes the contents of a snapshot file after its checksum, which they may not match. The inner error
+/// is that of a file of certificates, which the state then lacks.
+pub(super) fn decode_stored_snapshot(
+    bytes: &Bytes,
+    is_intact: bool,
+    files: &mut CertificateFiles,
+) -> Result<(SnapshotMeta, StoredState, io::Result<()>), DecodeError> {
+    let [SPLIT_FORMAT_VERSION, payload @ ..] = &bytes[..] else {
+        let decode = if is_intact {
+            decode_snapshot
+        } else {
+            decode_received_snapshot
+        };
+        return decode(bytes).map(|(meta, state)| (meta, state, Ok(())));
+    };
+    if !is_intact {
+        schema::SplitSnapshot::LAYOUT.check_encoding(payload)?;
+    }
+    let (meta, mut state, hashes): (_, _, Vec<Digest>) =
+        schema::SplitSnapshot::decode_versioned(SPLIT_FORMAT_VERSION, bytes.clone())?;
+    let loaded = files.load(&mut state, &hashes);
+    Ok((meta, StoredState::Current(state), loaded))
+}
+
 #[derive(Clone)]
 pub(super) struct SnapshotStore {
     path: PathBuf,
-    /// The metadata of the file. Its lock orders a local snapshot and one from the leader.
-    stored: Arc<Mutex<Option<SnapshotMeta>>>,
+    /// The last log id of the file, and its certificates. The lock orders a local snapshot and one from the leader.
+    stored: Arc<Mutex<(Option<LogId>, CertificateFiles)>>,
 }
 
 impl SnapshotStore {
     pub fn new(directory: &Path) -> Self {
         Self {
             path: directory.join("snapshot"),
-            stored: Arc::default(),
+            stored: Arc::new(Mutex::new((None, CertificateFiles::new(directory)))),
         }
     }
 
-    /// Reads and decodes the file at start-up.
+    /// Reads and decodes the file.
     pub fn load(&self) -> Result<Option<(SnapshotMeta, StoredState)>, OpenError> {
-        if !self.path.try_exists()? {
+        let (last_log_id, files) = &mut *self.stored.lock();
+        if last_log_id.is_none() && !self.path.try_exists()? {
             return Ok(None);
         }
-        let (meta, state) = decode_snapshot(&self.read_payload()?)?;
-        *self.stored.lock() = Some(meta.clone());
+        let bytes = Bytes::from(fs::read(&self.path)?);
+        let payload = bytes.slice_ref(verify_checksum(&bytes)?);
+        let (meta, state, loaded) = decode_stored_snapshot(&payload, true, files)?;
+        loaded?;
+        *last_log_id = meta.last_log_id;
         Ok(Some((meta, state)))
     }
 
-    pub fn read(&self) -> io::Result<Option<Snapshot>> {
-        let stored = self.stored.lock();
-        stored
-            .clone()
-            .map(|meta| {
-                Ok(Snapshot {
-                    meta,
-                    snapshot: self.read_payload()?,
-                })
-            })
-            .transpose()
+    /// Stores `state` unless the file is newer. It waits for disk space, since any error stops Raft.
+    pub fn write(&self, meta: &SnapshotMeta, state: &StoredState) -> io::Result<()> {
+        retry_while_full(|| self.try_write(meta, state.clone()))
     }
 
-    /// Stores `bytes` unless the file is newer. It waits for disk space, since any error stops Raft.
-    pub fn write(&self, meta: &SnapshotMeta, bytes: &[u8]) -> io::Result<()> {
-        let checksum = Digest::compute(bytes);
-        retry_while_full(|| self.try_write(meta, &[&checksum.0, bytes]))
-    }
-
-    fn try_write(&self, meta: &SnapshotMeta, parts: &[&[u8]]) -> io::Result<()> {
+    fn try_write(&self, meta: &SnapshotMeta, mut state: StoredState) -> io::Result<()> {
         failpoint::check_disk_space("snapshot_write")?;
-        let mut stored = self.stored.lock();
-        let stored_log_id: Option<LogId> = stored.as_ref().and_then(|stored| stored.last_log_id);
-        if stored_log_id <= meta.last_log_id {
-            write_durably(&self.path, parts)?;
-            *stored = Some(meta.clone());
+        let (last_log_id, files) = &mut *self.stored.lock();
+        if *last_log_id > meta.last_log_id {
+            return Ok(());
         }
-        Ok(())
-    }
-
-    fn read_payload(&self) -> io::Result<Bytes> {
-        let bytes = Bytes::from(fs::read(&self.path)?);
-        Ok(bytes.slice_ref(verify_checksum(&bytes)?))
+        let hashes = match &mut state {
+            StoredState::Current(state) => files.store(state)?,
+            StoredState::V1(_) => Vec::new(),
+        };
+        let bytes = match state {
+            StoredState::Current(state) if !hashes.is_empty() => {
+                let snapshot = (meta.clone(), state, hashes.clone());
+                schema::SplitSnapshot::encode_versioned(SPLIT_FORMAT_VERSION, &snapshot).into()
+            }
+            state => encode_snapshot(meta, &state),
+        };
+        write_durably(&self.path, &[&Digest::compute(&bytes).0, &bytes])?;
+        *last_log_id = meta.last_log_id;
+        files.retain(&hashes)
     }
 }

@@ -3,7 +3,6 @@
 
 use std::{io, sync::Arc};
 
-use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::{
     EntryPayload, RaftSnapshotBuilder, StoredMembership,
@@ -16,7 +15,7 @@ use super::{
     AppliedState, CommandBatch, LogId, RaftTypes, SnapshotMeta,
     open_error::OpenError,
     signatures::memoize_signatures,
-    snapshot::{SnapshotStore, StoredState, decode_snapshot, encode_snapshot},
+    snapshot::{SnapshotStore, StoredState},
     types::Snapshot,
 };
 use crate::{failpoint, node::run_blocking};
@@ -114,7 +113,7 @@ fn get_index(meta: &SnapshotMeta) -> u64 {
 }
 
 impl RaftStateMachine<RaftTypes> for StateMachine {
-    type SnapshotData = Bytes;
+    type SnapshotData = Arc<StoredState>;
     type SnapshotBuilder = SnapshotBuilder;
 
     async fn applied_state(
@@ -212,21 +211,20 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
         }
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMeta, bytes: Bytes) -> io::Result<()> {
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        state: Arc<StoredState>,
+    ) -> io::Result<()> {
         let (snapshots, stored_meta) = (self.snapshots.clone(), meta.clone());
         let applied = self.applied.clone();
         let state = run_blocking(move || {
-            let (_, mut state) = decode_snapshot(&bytes).map_err(io::Error::other)?;
+            let mut state = Arc::unwrap_or_clone(state);
             // The file must have the merged announcements too, or a restart would delete their blobs.
-            let has_merged = match &mut state {
-                StoredState::Current(state) => state.merge_announcements(&applied.read()),
-                StoredState::V1(_) => false,
-            };
-            let bytes = match has_merged {
-                true => encode_snapshot(&stored_meta, &state),
-                false => bytes,
-            };
-            snapshots.write(&stored_meta, &bytes).map(|()| state)
+            if let StoredState::Current(state) = &mut state {
+                state.merge_announcements(&applied.read());
+            }
+            snapshots.write(&stored_meta, &state).map(|()| state)
         });
         self.restore(meta.clone(), state.await?);
         Ok(())
@@ -234,7 +232,7 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
         let snapshots = self.snapshots.clone();
-        match run_blocking(move || snapshots.read()).await {
+        match run_blocking(move || snapshots.load()).await {
             // The file was damaged after start-up. The state in memory is intact and at least as recent.
             Err(error) => {
                 tracing::error!(%error, "cannot read the snapshot; taking a new one");
@@ -244,7 +242,10 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
                     .await
                     .map(Some)
             }
-            snapshot => snapshot,
+            Ok(stored) => Ok(stored.map(|(meta, state)| Snapshot {
+                meta,
+                snapshot: Arc::new(state),
+            })),
         }
     }
 }
@@ -256,7 +257,7 @@ pub(crate) struct SnapshotBuilder {
 }
 
 impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
-    type SnapshotData = Bytes;
+    type SnapshotData = Arc<StoredState>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let (meta, state, snapshots) = (
@@ -265,10 +266,10 @@ impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
             self.snapshots.clone(),
         );
         run_blocking(move || {
-            let snapshot = encode_snapshot(&meta, &state);
-            snapshots
-                .write(&meta, &snapshot)
-                .map(|()| Snapshot { meta, snapshot })
+            snapshots.write(&meta, &state).map(|()| Snapshot {
+                meta,
+                snapshot: state,
+            })
         })
         .await
     }

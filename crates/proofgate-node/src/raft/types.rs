@@ -108,4 +108,5 @@ pub type SnapshotMeta = alias::SnapshotMetaOf<RaftTypes>;
 
 pub(super) type Entry = alias::EntryOf<RaftTypes>;
 
-pub(super) type Snapshot = alias::SnapshotOf<RaftTypes, bytes::Bytes>;
+pub(super) type Snapshot =
+    alias::SnapshotOf<RaftTypes, std::sync::Arc<super::snapshot::StoredState>>;

@@ -105,6 +105,7 @@ async fn audits_exports_and_a_rejoin_work_after_many_rounds() {
         run_timed("proofgate operator export --output export");
     }
     run_timed("proofgate audit verify-export export --consortium ../consortium.toml");
+    run_timed("proofgate model get --output new.safetensors --config ../banks/2/bank.toml");
     run_timed("proofgate audit fetch --output round.audit");
     run_timed("proofgate audit verify round.audit --consortium ../consortium.toml");
     let bundle = session.fetch_audit_bundle(None, false).await.unwrap();
@@ -115,9 +116,15 @@ async fn audits_exports_and_a_rejoin_work_after_many_rounds() {
     );
 
     let (node, start) = (parse_principal("coordinator-1"), Instant::now());
+    let is_ready = async || (cluster.get_status(node).await).is_ok_and(|it| it.is_ready);
+    cluster.restart_node(node).unwrap();
+    wait_until("the coordinator has restarted", is_ready).await;
+    println!("{:.1?}: restart", start.elapsed());
+    assert_eq!(cluster.get_status(node).await.unwrap().alarms, []);
+
+    let start = Instant::now();
     cluster.wipe_node(node).unwrap();
     cluster.start_node(node).unwrap();
-    let is_ready = async || (cluster.get_status(node).await).is_ok_and(|it| it.is_ready);
     wait_until("the empty coordinator has rejoined", is_ready).await;
     println!("{:.1?}: rejoin", start.elapsed());
     cluster.kill_node(cluster.list_nodes(Role::Coordinator)[1]);
