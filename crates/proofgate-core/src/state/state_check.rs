@@ -10,6 +10,7 @@ use std::{
 };
 
 use itertools::Itertools;
+use rayon::prelude::*;
 
 use super::{
     Attempt, AttemptStatus, Operation, OrderedState, OrdersError, Phase, Round, RoundOrders,
@@ -26,7 +27,7 @@ use crate::{
 impl ClusterState {
     /// Checks that this state, a snapshot from the leader, may replace `own`.
     pub fn check_snapshot(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
-        self.verify_evidence(consortium)?;
+        self.verify_evidence_beyond(consortium, Some(own))?;
         self.check_keeps_task(consortium, own)?;
         self.tasks.iter().try_for_each(|(&id, task)| {
             let own_task =
@@ -187,12 +188,24 @@ impl ClusterState {
 
     /// Checks this state against the signatures that it holds, starting from `consortium`.
     pub fn verify_evidence(&self, consortium: &Consortium) -> Result<(), StateError> {
-        self.verify_task(consortium)?;
+        self.verify_evidence_beyond(consortium, None)
+    }
+
+    /// Does the same as [`Self::verify_evidence`], but trusts the signatures of the older certificates of `own`.
+    fn verify_evidence_beyond(
+        &self,
+        consortium: &Consortium,
+        own: Option<&Self>,
+    ) -> Result<(), StateError> {
+        self.verify_task(consortium, own)?;
         let created = BTreeSet::from_iter(self.operator_chain.list_tasks().map(|task| &task.id));
         let is_whole = !has_sealed_order(self.operator_chain.get_orders());
         require_support("tasks", is_whole && self.tasks.keys().eq(created))?;
         self.tasks.iter().try_for_each(|(&id, task)| {
-            task.verify_task(&consortium.to_task(id))?;
+            task.verify_task(
+                &consortium.to_task(id),
+                own.and_then(|own| own.tasks.get(&id)),
+            )?;
             // Signers sign `next_committee`, so it must have the members that the cluster has moved to.
             let successors = self
                 .committees
@@ -210,7 +223,7 @@ impl ClusterState {
         })
     }
 
-    fn verify_task(&self, consortium: &Consortium) -> Result<(), StateError> {
+    fn verify_task(&self, consortium: &Consortium, own: Option<&Self>) -> Result<(), StateError> {
         let mut committees = CommitteeChain::new(consortium);
         for change in self.committees.get_changes_after(0) {
             committees.extend(change.clone())?;
@@ -219,7 +232,7 @@ impl ClusterState {
             "committees",
             committees == self.committees && !committees.lacks_inherited_change(),
         )?;
-        self.verify_certificates()?;
+        self.verify_certificates(own)?;
         require_support("retained announcements", self.has_valid_announcements())?;
         let (ordered_state, terms) = self.replay_orders(consortium)?;
         require_support(
@@ -332,10 +345,18 @@ impl ClusterState {
         Ok((ordered_state, terms))
     }
 
-    fn verify_certificates(&self) -> Result<(), StateError> {
+    fn verify_certificates(&self, own: Option<&Self>) -> Result<(), StateError> {
+        // The last one of `own` is checked again, since a later committee could claim its round.
+        let known = own.and_then(|own| own.certificates.split_last());
+        let known = known.map_or(&[][..], |(_, older)| older);
+        let failure = (self.certificates.par_iter().enumerate())
+            .filter(|&(index, certificate)| known.get(index) != Some(certificate))
+            .find_map_first(|(_, certificate)| {
+                self.committees.verify_certificate(certificate).err()
+            });
+        failure.map_or(Ok(()), Err)?;
         let mut previous = Digest::default();
         for (certificate, round) in self.certificates.iter().zip(1..) {
-            self.committees.verify_certificate(certificate)?;
             let statement = &certificate.statement;
             let is_next = (statement.round, statement.previous_certificate) == (round, previous);
             require_support("order of certificates", is_next)?;
