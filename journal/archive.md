@@ -35,3 +35,17 @@ The old guide demanded a new authority because revocations were lost with the lo
 such a key again by mistake. The confirmation of the roster is the restore's own approval: no round can open without a model, and the model is a later step of that proposal than the banks.
 
 An old node's certificate stays valid until it expires. Clients verify a node's name and not its key, so its holder could pose as the new node of that name if it also controlled the network. The guide says to reuse no revoked id.
+
+## Times
+
+Through the command line, with a test build, four coordinators and SeaweedFS on loopback, all on three cores of a busy machine. The cluster had 3,000 banks and 32 rounds: aborted ones, and three models of 20,000,000 parameters, 240 MB
+together. Each range is of three runs. No archive of many or of published full-size rounds was timed.
+
+| Command | Directory, s | S3, s |
+|---|--:|--:|
+| `archive`, the first time | 1.9 to 2.6 | 2.7 to 2.9 |
+| `archive`, with nothing new | 0.15 to 0.17 | 0.18 to 0.22 |
+| `audit verify-archive` | 0.41 to 0.50 | 0.82 to 0.96 |
+| `audit salvage --archive` | 0.62 to 0.72 | 0.82 to 0.93 |
+
+`operator export` of the same cluster took 2.5 s, and `model get` of one such model 0.8 s, so the download is the limit.

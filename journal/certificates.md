@@ -41,3 +41,5 @@ A bank asks only the coordinator that has just answered it, which asks the other
 A node's connections outlive its certificate, so a handshake does not show that it has renewed. The request therefore carries the installed certificate, and is repeated after an installation.
 
 What the coordinators have seen is not stored. An admin who has not connected since they started is listed as unknown.
+
+For 3,000 banks, in one run of a test build on three busy cores, `ca renew` took 0.9 s, `publish-certificates` 0.7 s, and `operator certificates` 0.5 s afterwards.

@@ -35,6 +35,10 @@ roles, so a reader that learns a hash elsewhere can still download that blob.
 - I assumed that a proposal is approved soon. With the defaults a round expires in two hours, and an approval may take seven days, so the usual promotion would have failed. The collection of garbage now spares the models of open proposals.
 - A restore first took the readers from `OperatorChain::from_unverified`, whose lookups find no key without a charter. It restored none, in silence; the test found it.
 
+## Times
+
+With a test build, four coordinators on three cores of a busy machine, and 2,000,000 parameters: `promote` took 210 ms, `model get --tag` 113 to 134 ms in three runs, and `model verify` 29 ms.
+
 ## Not built
 
 No order releases a promoted model. It can be added as a further operation if tags such as `candidate` turn out to move often.
