@@ -1,9 +1,47 @@
-//! Durable and direct file operations.
+//! Blocking file operations, and the health of the disk that they show.
 
-use std::{fs::File, io, path::Path};
+use std::{
+    fs::File,
+    io,
+    path::Path,
+    time::{Duration, Instant},
+};
 
+use parking_lot::Mutex;
 use proofgate_transport::RequestPermit;
 use tokio::task::{JoinError, spawn_blocking};
+
+/// A write that takes this long hangs.
+pub(crate) const DISK_HANG_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a failed write, the disk counts as failing for this long.
+const DISK_ERROR_WINDOW: Duration = Duration::from_secs(5);
+
+/// The outcomes of a sequence of writes.
+#[derive(Default)]
+pub(crate) struct WriteHealth {
+    started_at: Mutex<Option<Instant>>,
+    failed_at: Mutex<Option<Instant>>,
+}
+
+impl WriteHealth {
+    pub fn run_write<T>(&self, write: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        *self.started_at.lock() = Some(Instant::now());
+        let result = write();
+        *self.failed_at.lock() = result.is_err().then(Instant::now);
+        *self.started_at.lock() = None;
+        result
+    }
+
+    pub fn is_hung(&self) -> bool {
+        (self.started_at.lock()).is_some_and(|time| time.elapsed() > DISK_HANG_TIMEOUT)
+    }
+
+    /// Returns whether a write hangs, or the latest has failed recently.
+    pub fn is_failing(&self) -> bool {
+        self.is_hung()
+            || (self.failed_at.lock()).is_some_and(|time| time.elapsed() < DISK_ERROR_WINDOW)
+    }
+}
 
 /// Syncs `file` and evicts its pages, so that later reads return what the disk holds.
 ///

@@ -41,8 +41,10 @@ pub struct NodeConfig {
     pub proxy: Option<Proxy>,
     /// The number of proof batches that a verifier checks at once; the number of cores by default.
     pub verifier_threads: Option<NonZeroUsize>,
-    /// The memory, in MiB, for bodies that an ingest role is receiving from banks.
+    /// The working memory, in MiB, of the uploads that an ingest role is receiving.
     pub upload_memory_mib: u32,
+    /// The memory, in MiB, beyond which an ingest role spills bodies; up to half of the machine's by default.
+    pub body_memory_mib: Option<u32>,
     /// The time without a leader's message after which a coordinator may start an election.
     #[serde(with = "proofgate_core::duration")]
     pub election_timeout: Duration,
@@ -87,6 +89,7 @@ impl Default for NodeConfig {
             proxy: None,
             verifier_threads: None,
             upload_memory_mib: 512,
+            body_memory_mib: None,
             election_timeout: Duration::from_millis(900),
             bank_limits: BankLimits::default(),
         }
@@ -120,6 +123,11 @@ impl NodeConfig {
         if !(64..=65_536).contains(&memory_mib) {
             return refuse(format!(
                 "upload_memory_mib is {memory_mib}; expected 64 to 65536"
+            ));
+        }
+        if let Some(limit_mib) = self.body_memory_mib.filter(|&it| it < memory_mib) {
+            return refuse(format!(
+                "body_memory_mib is {limit_mib}; expected at least upload_memory_mib, which is {memory_mib}"
             ));
         }
         let is_name_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-._".contains(&byte);

@@ -35,6 +35,7 @@ define_rpcs! {
     GetCommitteeChanges -> CommitteeNews, [Coordinator, Ingest, Verifier], SMALL_MESSAGE_BYTES, MIB;
     ListRenewedClients -> Vec<Principal>, [Coordinator, Ingest], MIB, MIB;
     AdmitUpload -> Admission, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    ListHeldBodies -> Vec<(SubmissionId, bool)>, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, 16 * MIB;
     ProposeBatches -> u64, [Coordinator, Ingest], 8 * MIB, SMALL_MESSAGE_BYTES;
     TakeProofs -> Option<OfferedProofs>, [Coordinator, Verifier], 16 * MIB, 64 * MIB;
     LeaseWork -> Option<Lease>, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, MIB;
@@ -164,6 +165,10 @@ pub struct HeartbeatResponse {
     /// It then also gets those among them that may read each task.
     pub task_clients: std::collections::BTreeMap<TaskId, std::collections::BTreeSet<Principal>>,
 }
+
+/// Asks a coordinator for the bodies of a round that the log lists at the caller, each with whether it is folded or refused.
+#[derive(Clone, Debug)]
+pub struct ListHeldBodies(pub RoundId);
 
 /// Asks any coordinator whether the caller should store a body. The answer waits briefly for the header.
 #[derive(Clone, Debug)]

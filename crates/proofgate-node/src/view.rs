@@ -67,6 +67,10 @@ pub struct TaskView {
     pub remaining_ms: u64,
     /// The number of independent verdicts that must agree in that round.
     pub verdict_site_count: u32,
+    /// The number of banks on the roster.
+    pub bank_count: u32,
+    /// Whether that round retains its proofs.
+    pub retains_proofs: bool,
     /// The number of certified rounds.
     pub certified_count: u64,
     /// The blobs that the task's banks may read.
@@ -108,6 +112,8 @@ impl View {
             announcement: None,
             remaining_ms: u64::MAX,
             verdict_site_count: 0,
+            bank_count: 0,
+            retains_proofs: false,
             certified_count: 0,
             public_blobs: Vec::new(),
             waits: Vec::new(),

@@ -135,6 +135,16 @@ impl Ledger {
 }
 
 impl Round {
+    /// Lists the bodies that `node` has reported as stored, each with whether it is folded or refused.
+    pub fn list_held_bodies(&self, node: Principal) -> impl Iterator<Item = (SubmissionId, bool)> {
+        let attempts = (self.ledger.banks.values()).flat_map(|record| &record.attempts);
+        attempts
+            .filter(move |it| {
+                (it.holders.iter().chain(&it.early_holders)).any(|it| it.node == node)
+            })
+            .map(|it| (it.id, it.get_refusal().is_some() || self.is_folded(it)))
+    }
+
     fn takes_reports(&self, reports: &BodyReports) -> bool {
         matches!(self.phase, Phase::Open | Phase::Closed | Phase::Sealed)
             && self.announcement.statement.compute_digest() == reports.announcement

@@ -1,8 +1,8 @@
-//! The memory of all transfers into one node.
+//! The working memory of all transfers into one node. The blocks that they have completed are not part of it.
 //!
-//! A transfer reserves a working set and the smallest windows. Spare memory is shared equally as larger windows:
-//! one bounds the bytes that the sender may have in flight, and one the blocks that wait to be forwarded. No
-//! transfer waits for another node while it holds a reservation.
+//! A transfer reserves a working set and the smallest window, which bounds the bytes that the sender may have in
+//! flight. Spare memory is shared equally as larger windows. No transfer waits for another node while it holds a
+//! reservation.
 //!
 //! Transfers wait in order of arrival, except that a bank falls behind by its *penalty*: the time for which it has
 //! kept others waiting in this round, less the time that its bytes take at [`EXCUSED_BYTES_PER_SECOND`].
@@ -10,8 +10,6 @@
 //! A node cannot tell slow senders from its own congested link. So slow transfers may keep all but the headroom,
 //! and complete however slow the link is. In the headroom they give way, so that none can keep a fast sender out.
 //! A bank with a high penalty keeps no memory from a waiter whose wait would count as a backlog of the service.
-//!
-//! Memory that no transfer needs retains the incomplete blocks of interrupted uploads. The oldest is evicted first.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -19,7 +17,6 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use proofgate_core::{BankId, LatestRounds, RoundId};
 use tokio::{sync::oneshot, time::Instant};
@@ -28,7 +25,7 @@ use super::{BLOCK_BYTES, Origin};
 
 const MIN_WINDOW_BYTES: usize = BLOCK_BYTES;
 /// This fills 1 Gbit/s at a round trip of 250 ms.
-pub(super) const MAX_WINDOW_BYTES: usize = 32 << 20;
+const MAX_WINDOW_BYTES: usize = 32 << 20;
 /// While transfers wait for memory, a sender is slow if a block takes this long. That is 0.42 Mbit/s.
 pub(super) const BLOCK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A transfer at this rate adds no penalty. With the default memory, it is one's share of a link of 12 Mbit/s.
@@ -66,10 +63,6 @@ struct State {
     /// The latest round of any transfer. The penalties count since the last of them began.
     rounds: LatestRounds<()>,
     senders: HashMap<Sender, SenderUsage>,
-    /// The key is the number of the arrival.
-    retained: BTreeMap<u64, Bytes>,
-    /// The total length of `retained`. It is not part of `used_bytes`.
-    retained_bytes: usize,
 }
 
 #[derive(Default)]
@@ -99,16 +92,13 @@ pub(super) struct MemoryRequest {
 pub(super) struct Reservation {
     budget: Arc<Budget>,
     request: MemoryRequest,
-    /// The size of each of the two windows that the reservation covers.
+    /// The size of the window that the reservation covers.
     window_bytes: usize,
     initial_contended_time: Duration,
     received_bytes: usize,
     /// Whether it counts in `slow_bytes`.
     is_slow: bool,
 }
-
-/// Bytes in spare memory, which may be evicted at any time. They are freed on drop.
-pub(super) struct RetainedBytes(Arc<Budget>, u64);
 
 /// Withdraws a waiter on drop.
 struct WaitingGuard<'a>(&'a Arc<Budget>, (Duration, u64));
@@ -120,7 +110,7 @@ impl MemoryRequest {
     }
 
     fn count_bytes(&self, window_bytes: usize) -> usize {
-        self.get_working_bytes() + self.body_length.min(2 * window_bytes)
+        self.get_working_bytes() + self.body_length.min(window_bytes)
     }
 }
 
@@ -197,16 +187,6 @@ impl Budget {
         reservation.await.expect("only its guard drops a waiter")
     }
 
-    /// Keeps `bytes` until a transfer or later bytes need their memory.
-    pub fn retain_bytes(self: &Arc<Self>, bytes: Bytes) -> RetainedBytes {
-        self.update_state(|state| {
-            state.arrival_count += 1;
-            state.retained_bytes += bytes.len();
-            state.retained.insert(state.arrival_count, bytes);
-            RetainedBytes(self.clone(), state.arrival_count)
-        })
-    }
-
     /// Runs `update`, and then serves the waiters for which there is memory.
     fn update_state<T>(self: &Arc<Self>, update: impl FnOnce(&mut State) -> T) -> T {
         let (mut guard, mut grants) = (self.state.lock(), Vec::new());
@@ -238,11 +218,6 @@ impl Budget {
                 is_slow: false,
             };
             grants.push((responder, reservation));
-        }
-        while state.used_bytes + state.retained_bytes > self.capacity_bytes
-            && let Some((_, bytes)) = state.retained.pop_first()
-        {
-            state.retained_bytes -= bytes.len();
         }
         // A reservation whose receiver is gone is dropped, which takes the lock.
         drop(guard);
@@ -284,7 +259,7 @@ impl Reservation {
         self.is_slow
     }
 
-    /// Returns the new size of each of the two windows. The memory for `credited_bytes`, which the sender may
+    /// Returns the new size of the window. The memory for `credited_bytes`, which the sender may
     /// already send beyond the next block, stays reserved.
     pub fn resize_window(&mut self, credited_bytes: usize) -> usize {
         let (request, capacity_bytes) = (self.request, self.budget.capacity_bytes);
@@ -294,10 +269,10 @@ impl Reservation {
             let free_bytes = (capacity_bytes - capacity_bytes / HEADROOM_DIVISOR)
                 .saturating_sub(state.used_bytes);
             let max_bytes = match state.waiters.is_empty() {
-                true => self.window_bytes + free_bytes / 2,
+                true => self.window_bytes + free_bytes,
                 false => 0,
             };
-            let window = (share / 2)
+            let window = share
                 .min(max_bytes)
                 .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
             let previous_bytes = request.count_bytes(self.window_bytes);
@@ -326,22 +301,6 @@ impl Drop for Reservation {
     }
 }
 
-impl RetainedBytes {
-    /// Removes the bytes from the budget, and returns them unless they were evicted.
-    pub fn take_bytes(&self) -> Option<Bytes> {
-        let mut state = self.0.state.lock();
-        let bytes = state.retained.remove(&self.1)?;
-        state.retained_bytes -= bytes.len();
-        Some(bytes)
-    }
-}
-
-impl Drop for RetainedBytes {
-    fn drop(&mut self) {
-        self.take_bytes();
-    }
-}
-
 impl Drop for WaitingGuard<'_> {
     fn drop(&mut self) {
         self.0.update_state(|state| state.waiters.remove(&self.1));
@@ -354,7 +313,7 @@ mod tests {
 
     use super::*;
 
-    const MIN_BYTES: usize = 4 * BLOCK_BYTES;
+    const MIN_BYTES: usize = 3 * BLOCK_BYTES;
 
     fn create_request(bank: u32) -> MemoryRequest {
         MemoryRequest {
@@ -441,17 +400,6 @@ mod tests {
         assert_eq!(count_kept(&mut reservations), 6);
         reservations.remove(0);
         assert_eq!(count_kept(&mut reservations), 6);
-    }
-
-    #[tokio::test]
-    async fn retained_bytes_are_evicted_for_a_transfer_oldest_first() {
-        let budget = Budget::new(MIN_BYTES + 2 * BLOCK_BYTES);
-        let retain_block = |_| budget.retain_bytes(vec![0; BLOCK_BYTES].into());
-        let retained = [0, 1, 2].map(retain_block);
-        drop(retain_block(3));
-        let _reservation = budget.reserve(create_request(1)).now_or_never().unwrap();
-        let is_kept = retained.map(|it| it.take_bytes().is_some());
-        assert_eq!(is_kept, [false, true, true]);
     }
 
     #[tokio::test]

@@ -1,4 +1,4 @@
-//! Reads the proofs in the segments of stopped nodes, and changes no file.
+//! Reads the proofs in the files of stopped nodes, and changes no file.
 
 use std::{collections::BTreeMap, fs::File, io, os::unix::fs::FileExt, path::Path, sync::Arc};
 
@@ -6,33 +6,23 @@ use bytes::Bytes;
 use proofgate_core::{Body, Header, SubmissionId};
 use proofgate_proof::Parameters;
 
-use super::{
-    layout::{Layout, PREFIX_BYTES},
-    segment::decode_prefix,
-    store::SegmentName,
-};
+use super::proof_file::FileName;
 
 /// The file and the offset of each copy of each proof.
 #[derive(Default)]
 pub struct ProofIndex(BTreeMap<SubmissionId, Vec<(Arc<Path>, u64)>>);
 
 impl ProofIndex {
-    /// Adds the readable records of the file at `path`, and returns whether it is a segment.
+    /// Adds the readable records of the file at `path`, and returns whether it is a file of proofs.
     pub fn add_file(&mut self, path: &Path) -> io::Result<bool> {
         let file_name = path.file_name().unwrap_or_default().to_string_lossy();
-        let Some(SegmentName { payload_length, .. }) = SegmentName::parse(&file_name) else {
+        let Some(name) = FileName::parse(&file_name) else {
             return Ok(false);
         };
         let (file, path) = (File::open(path)?, Arc::<Path>::from(path));
-        let record_length = Layout { payload_length }.get_record_length();
-        for offset in (0..file.metadata()?.len()).step_by(record_length) {
-            let mut prefix = [0; PREFIX_BYTES];
-            if file.read_exact_at(&mut prefix, offset).is_ok()
-                && let Some(header) = decode_prefix(&prefix)
-            {
-                let copies = self.0.entry(header.compute_id()).or_default();
-                copies.push((path.clone(), offset + PREFIX_BYTES as u64));
-            }
+        for (header, position) in name.list_records(&file)?.flatten() {
+            let copies = self.0.entry(header.compute_id()).or_default();
+            copies.push((path.clone(), position));
         }
         Ok(true)
     }

@@ -1,4 +1,4 @@
-//! Receives one body. Each block is forwarded, hashed, projected and written when it is complete.
+//! Receives one body. Each block is hashed and projected in place when it is complete, and can then be forwarded.
 
 use std::{
     sync::{Arc, atomic::Ordering::Relaxed},
@@ -6,24 +6,25 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::FutureExt;
-use proofgate_core::{Body, Header};
+use proofgate_core::{Body, Header, Refusal, flow::BLOCK_BYTES};
+use proofgate_proof::Projection;
 use proofgate_proto::upload::{Credit, EAGER_BYTES};
 use proofgate_transport::{ChunkReader, Status};
 use tokio::{
     sync::{OwnedMutexGuard, watch},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep},
 };
 
 use super::{
-    BLOCK_BYTES, Digester, Mismatch, Record, RoundBodies, Transfer,
-    blocks::{Block, BlockAssembler},
+    assembler::Assembler,
     budget::{BLOCK_TIMEOUT, MemoryRequest, PREEMPTION_INTERVAL, Reservation},
-    layout::PREFIX_BYTES,
-    partial::{Entry, Origin, Partial},
-    round::CheckedBody,
+    digester::Mismatch,
+    entry::{Entry, Origin},
+    record::{Location, Record},
+    round::RoundBodies,
+    transfer::Transfer,
 };
-use crate::{pages::PAGE_BYTES, run_blocking};
+use crate::run_blocking;
 
 /// A bank's upload ends after this long without a byte. It can be resumed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -31,8 +32,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const CONTENDED_IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 /// A bank's upload is preempted by a copy of the same body after this long without a byte.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(1);
-/// The most blocks in one write.
-const MAX_WRITE_BLOCKS: usize = 8;
 
 /// The message of the status that ends a transfer after `BLOCK_TIMEOUT`.
 pub const SLOW_SENDER_MESSAGE: &str =
@@ -62,35 +61,26 @@ pub struct Receiver {
     block_wait: Duration,
     entry: Arc<Entry>,
     claims: watch::Receiver<(u64, Option<Origin>)>,
-    /// `None` if the body is durable already.
-    writer: Option<Box<Writer>>,
+    /// `None` if the body is stored already.
+    writer: Option<Writer>,
 }
 
-/// The state that moves to a blocking thread with each write. It keeps the lock until that write has
-/// ended, even if the transfer is cancelled.
+/// The right to add to a record. On drop, an incomplete body is left to the next transfer, and a whole one that is
+/// not stored is discarded.
 struct Writer {
     bodies: Arc<RoundBodies>,
     record: Arc<Record>,
-    digester: Digester,
-    /// The bytes that share the pages of the prefix, and so are written last.
-    payload_start: Bytes,
-    partial: OwnedMutexGuard<Partial>,
+    assembler: Option<Box<Assembler>>,
     reservation: Reservation,
+    _lock: OwnedMutexGuard<()>,
 }
 
 /// A whole body that matches its header.
-pub struct Received(Option<PendingCommit>);
-
-struct PendingCommit {
-    bodies: Arc<RoundBodies>,
-    body: CheckedBody,
-    payload_start: Bytes,
-    _locks: (OwnedMutexGuard<Partial>, Reservation),
-}
+pub struct Received(Option<(Writer, Result<Projection, Refusal>)>);
 
 impl Receiver {
     /// Takes the body of `header` over from any earlier transfer, and waits for memory. Unless `is_restart`
-    /// is set, the blocks on disk are hashed again instead of being sent again.
+    /// is set, it continues after the bytes that this node has.
     pub async fn open(
         bodies: &Arc<RoundBodies>,
         header: &Header,
@@ -98,7 +88,7 @@ impl Receiver {
         is_restart: bool,
     ) -> Self {
         let id = header.compute_id();
-        let entry = bodies.entries.lock().entry(id).or_default().clone();
+        let entry = bodies.open_entry(id);
         let mut claim_number = 0;
         entry.newest_claim.send_modify(|claim| {
             claim_number = claim.0 + 1;
@@ -115,49 +105,37 @@ impl Receiver {
             claims,
             writer,
         };
-        let mut partial = entry.partial.clone().lock_owned().await;
+        let lock = entry.write_lock.clone().lock_owned().await;
         let owner = bodies.clone();
         if bodies.contains(id)
-            && let Some(record) = run_blocking(move || owner.find_record(id)).await
+            && let Some(record) = run_blocking(move || owner.find_stored(id)).await
         {
             return create_receiver(record, None);
         }
-        if let Some(time) = partial.next_resumption {
-            sleep_until(time).await;
-        }
-        let (parameters, segment) = (&bodies.context.parameters, &bodies.segment);
         let request = MemoryRequest {
             sender: (id.bank, origin),
             round: bodies.get_id(),
-            proof_end: Body::get_proof_end(parameters),
-            body_length: Body::get_length(parameters),
+            proof_end: Body::get_proof_end(&bodies.context.parameters),
+            body_length: bodies.get_body_length(),
         };
-        let reservation = bodies.resources.budget.reserve(request).await;
-        let mut resumed = None;
-        if let Some(record) = partial.record.clone().filter(|_| !is_restart) {
-            let owner = bodies.clone();
-            let resume = move || {
-                partial.record_resumption(&record);
-                (partial, resume_record(&owner, record))
-            };
-            (partial, resumed) = run_blocking(resume).await;
-        }
-        let (record, digester, payload_start) = resumed.unwrap_or_else(|| {
-            let slot = *partial.slot.get_or_insert_with(|| segment.allocate_slot());
-            let digester = Digester::new(bodies.context.clone(), header.clone());
-            let record = Record::new(segment, header.clone(), slot);
-            (record, digester, Bytes::new())
+        let reservation = bodies.budget.reserve(request).await;
+        // A small body is always sent whole.
+        let record =
+            (entry.find_record()).filter(|_| !is_restart && request.body_length > EAGER_BYTES);
+        let resumed =
+            record.and_then(|record| Some((record.clone(), record.idle_assembler.lock().take()?)));
+        let (record, assembler) = resumed.unwrap_or_else(|| {
+            let assembler = Assembler::new(&bodies.resources.pool, &bodies.context, header);
+            (bodies.create_record(&entry, header), Box::new(assembler))
         });
-        partial.record = Some(record.clone());
         let writer = Writer {
             bodies: bodies.clone(),
             record: record.clone(),
-            digester,
-            payload_start,
-            partial,
+            assembler: Some(assembler),
             reservation,
+            _lock: lock,
         };
-        create_receiver(record, Some(Box::new(writer)))
+        create_receiver(record, Some(writer))
     }
 
     /// Returns the record that this transfer fills.
@@ -165,8 +143,8 @@ impl Receiver {
         &self.record
     }
 
-    /// Returns whether the body is durable already.
-    pub fn is_durable(&self) -> bool {
+    /// Returns whether the body is stored already.
+    pub fn is_stored(&self) -> bool {
         self.writer.is_none()
     }
 
@@ -188,74 +166,76 @@ impl Receiver {
             transfer.set_credit(credit);
             return Ok(Received(None));
         };
-        let bodies = writer.bodies.clone();
-        let (layout, length) = (bodies.segment.layout, bodies.segment.layout.payload_length);
-        // A small body is always sent whole.
-        let retention = (self.origin == Origin::Bank && length > EAGER_BYTES)
-            .then(|| (self.entry.clone(), bodies.resources.budget.clone()));
-        let mut assembler = BlockAssembler::new(self.record.clone(), retention);
-        let start_offset = assembler.start_offset as u64;
-        credit.start_offset = start_offset;
-        let map_error = |error| {
-            if matches!(error, ReceiveError::Mismatch(_)) {
-                transfer.mark_disrupted();
+        let (bodies, record) = (writer.bodies.clone(), self.record.clone());
+        let (length, mut piece) = (bodies.get_body_length(), Bytes::new());
+        let assembler = writer.assembler.as_mut().expect("the body is incomplete");
+        credit.start_offset = assembler.offset as u64;
+        let projection = loop {
+            credit.written_bytes = record.count_written_bytes() as u64;
+            if record.is_discarded() {
+                return Err(
+                    Status::aborted("this node has discarded the start of the body").into(),
+                );
             }
-            map_resumed_error(error, start_offset)
-        };
-        while !assembler.is_complete() {
-            let block_count = self.record.count_written_blocks();
-            let range = layout.get_payload_range(block_count);
-            let credited_bytes = (credit.limit as usize).saturating_sub(range.end);
+            bodies.evictor.wait_for_memory(&record).await?;
+            if assembler.offset == length {
+                transfer.set_credit(credit);
+                break writer
+                    .assembler
+                    .take()
+                    .expect("it was just used")
+                    .digester
+                    .finish();
+            }
+            let block_end = length.min(credit.written_bytes as usize + BLOCK_BYTES);
+            let credited_bytes = (credit.limit as usize).saturating_sub(block_end);
             let window = writer.reservation.resize_window(credited_bytes);
-            self.block_wait = Duration::ZERO;
-            let limit = length.min(range.end + window) as u64;
-            let is_due = credit.limit < length.min(range.end + window / 2) as u64;
-            credit.written_bytes = range.start as u64;
-            credit.limit = if is_due { limit } else { credit.limit };
+            let is_due = credit.limit < length.min(block_end + window / 2) as u64;
+            if is_due {
+                credit.limit = length.min(block_end + window) as u64;
+            }
             transfer.set_credit(credit);
             if is_due && length > EAGER_BYTES {
                 transfer.send_status();
             }
-            // Group commit: the blocks that have arrived during one write share the next.
-            let max_block_count = MAX_WRITE_BLOCKS.min(1 + window / BLOCK_BYTES);
-            let mut blocks = Vec::new();
-            while blocks.len() < max_block_count && !assembler.is_complete() {
-                if let Some(block) = assembler.take_block() {
-                    self.record.offer_block(&block, window);
-                    blocks.push(block);
-                    continue;
-                }
-                let piece = if blocks.is_empty() {
+            self.block_wait = Duration::ZERO;
+            let block = loop {
+                if piece.is_empty() {
                     transfer.begin_read();
-                    self.read_piece(&bodies, chunks, &mut writer.reservation)
-                        .await?
-                } else if let Some(Ok(Some(piece))) = chunks.read_piece().now_or_never() {
-                    piece
-                } else {
-                    // The next read repeats any error, after these blocks are written.
-                    break;
-                };
-                writer.reservation.add_received_bytes(piece.len());
-                transfer.end_read(piece.len());
-                assembler.add_piece(piece);
-            }
-            let result = if layout.count_blocks() == 1 {
-                // Hashing one block costs less than two thread switches, and the commit writes it.
-                writer.payload_start = blocks[0].payload.clone();
-                writer.digest_block(&blocks[0].payload).map(|()| writer)
-            } else {
-                let write = move || writer.write_blocks(&blocks).map(|()| writer);
-                bodies.resources.disk.run_write(write).await
+                    piece = self
+                        .read_piece(&bodies, chunks, &mut writer.reservation)
+                        .await?;
+                    writer.reservation.add_received_bytes(piece.len());
+                    transfer.end_read(piece.len());
+                }
+                let block = assembler.fill_block(&mut piece).transpose();
+                record.received_bytes.store(assembler.offset, Relaxed);
+                if let Some(block) = block {
+                    break block;
+                }
             };
-            writer = result.map_err(map_error)?;
+            match block {
+                Ok(pages) => record.add_block(Location::Memory(pages)),
+                Err(mismatch) => break Err(mismatch),
+            }
+            (bodies.resources).update_write_rate(block_end - credit.written_bytes as usize);
+            if block_end < length {
+                // The copy takes the block while it is in the cache, and other tasks of this thread get their turn.
+                tokio::task::yield_now().await;
+            }
+        };
+        writer.assembler = None;
+        match projection {
+            Ok(_) if !piece.is_empty() => {
+                let message = format!("the body is longer than the announced {length} bytes");
+                Err(Status::out_of_range(message).into())
+            }
+            Ok(projection) => Ok(Received(Some((writer, projection)))),
+            Err(mismatch) => {
+                transfer.mark_disrupted();
+                Err(describe_mismatch(mismatch, credit.start_offset))
+            }
         }
-        if assembler.has_unread() {
-            let message = format!("the body is longer than the announced {length} bytes");
-            return Err(Status::out_of_range(message).into());
-        }
-        credit.written_bytes = self.record.count_written_bytes() as u64;
-        transfer.set_credit(credit);
-        writer.finish().map_err(map_error)
     }
 
     /// Waits for the sender's next bytes, unless a newer transfer takes over, the bank stays silent, or other
@@ -266,7 +246,7 @@ impl Receiver {
         chunks: &mut ChunkReader,
         reservation: &mut Reservation,
     ) -> Result<Bytes, Status> {
-        let (start, budget) = (Instant::now(), &bodies.resources.budget);
+        let (start, budget) = (Instant::now(), &bodies.budget);
         loop {
             let block_wait = self.block_wait + start.elapsed();
             let is_evicted = block_wait >= BLOCK_TIMEOUT
@@ -306,96 +286,52 @@ impl Receiver {
 }
 
 impl Received {
-    /// Makes the body durable. Do not cancel this.
+    /// Makes the body readable, once its proof is durable if the round retains proofs.
     pub async fn commit(self) -> Result<(), Status> {
-        match self.0 {
-            Some(pending) => {
-                (pending
-                    .bodies
-                    .commit_body(pending.body, pending.payload_start))
-                .await
-            }
-            None => Ok(()),
+        let Some((writer, projection)) = self.0 else {
+            return Ok(());
+        };
+        let (bodies, record) = (&writer.bodies, writer.record.clone());
+        (bodies.resources.observer.inject_fault("body_write"))
+            .map_err(|error| Status::unavailable(error.to_string()))?;
+        if bodies.retains_proofs {
+            let proof_end = Body::get_proof_end(&bodies.context.parameters);
+            let read = move || Some((record.header.clone(), record.read_range(0..proof_end)?));
+            let proof = run_blocking(read).await;
+            let proof =
+                proof.ok_or_else(|| Status::unavailable("this node has discarded the body"))?;
+            (bodies
+                .resources
+                .measure_wait(bodies.proofs.store_proofs(vec![proof]))
+                .await)?;
+            (bodies.resources.synced_bytes).fetch_add(proof_end as u64, Relaxed);
         }
-    }
-}
-
-impl Writer {
-    fn digest_block(&mut self, payload: &[u8]) -> Result<(), ReceiveError> {
-        self.digester.update(payload).map_err(|mismatch| {
-            self.partial.record = None;
-            ReceiveError::Mismatch(mismatch)
-        })
-    }
-
-    /// Hashes and writes `blocks`, which are consecutive and not empty.
-    fn write_blocks(&mut self, blocks: &[Block]) -> Result<(), ReceiveError> {
-        (blocks.iter()).try_for_each(|block| self.digest_block(&block.payload))?;
-        let (segment, record, first) = (&self.bodies.segment, &self.record, &blocks[0]);
-        if first.index == 0 {
-            self.payload_start = copy_payload_start(&first.payload);
-            (self.bodies.admit_slot(record.slot))
-                .map_err(|error| self.bodies.resources.report_disk_error(&error))?;
-            segment.preallocate_slot(record.slot);
-        }
-        let parts = blocks.iter().map(|block| &block.pages[..]);
-        (segment.write_pages(record.slot, first.index * BLOCK_BYTES, parts))
-            .map_err(|error| self.bodies.resources.report_disk_error(&error))?;
-        for block in blocks {
-            record.add_written_block(&block.payload);
-            self.bodies.resources.add_written_bytes(block.payload.len());
-        }
+        writer.record.projection.get_or_init(|| projection);
         Ok(())
     }
-
-    fn finish(mut self) -> Result<Received, ReceiveError> {
-        // Whatever follows, no transfer continues this record.
-        self.partial.record = None;
-        let body = CheckedBody {
-            record: self.record,
-            projection: self.digester.finish().map_err(ReceiveError::Mismatch)?,
-        };
-        Ok(Received(Some(PendingCommit {
-            bodies: self.bodies,
-            body,
-            payload_start: self.payload_start,
-            _locks: (self.partial, self.reservation),
-        })))
-    }
 }
 
-/// Hashes the written blocks of `record`, and returns the state after them, unless they are unusable.
-fn resume_record(
-    bodies: &RoundBodies,
-    record: Arc<Record>,
-) -> Option<(Arc<Record>, Digester, Bytes)> {
-    if record.failed_sync_count != bodies.segment.count_failed_syncs() {
-        return None;
-    }
-    let mut digester = Digester::new(bodies.context.clone(), record.header.clone());
-    let mut payload_start = Bytes::new();
-    for index in 0..record.count_written_blocks() {
-        let range = bodies.segment.layout.get_payload_range(index);
-        let payload = record.read_range(range).ok()?;
-        digester.update(&payload).ok()?;
-        if index == 0 {
-            payload_start = copy_payload_start(&payload);
+impl Drop for Writer {
+    fn drop(&mut self) {
+        match self
+            .assembler
+            .take()
+            .filter(|_| !self.record.is_discarded())
+        {
+            Some(assembler) => *self.record.idle_assembler.lock() = Some(assembler),
+            None if self.record.is_stored() => {}
+            None => self.record.discard(),
         }
     }
-    Some((record, digester, payload_start))
 }
 
-fn copy_payload_start(first_payload: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(&first_payload[..PAGE_BYTES - PREFIX_BYTES])
-}
-
-/// The bytes before `start_offset` may be another sender's, so a mismatch says nothing about this one.
-fn map_resumed_error(error: ReceiveError, start_offset: u64) -> ReceiveError {
-    match error {
-        ReceiveError::Mismatch(_) if start_offset > 0 => Status::aborted(format!(
+/// The bytes before `start_offset` may be another sender's, so a mismatch then says nothing about this one.
+fn describe_mismatch(mismatch: Mismatch, start_offset: u64) -> ReceiveError {
+    match start_offset {
+        0 => ReceiveError::Mismatch(mismatch),
+        _ => Status::aborted(format!(
             "the body that was resumed at byte {start_offset} does not match its header, and was discarded"
         ))
         .into(),
-        error => error,
     }
 }

@@ -1,107 +1,241 @@
-//! The blocks of one body on this node, and a reader that follows them while they arrive.
+//! The blocks of one body on this node, each in memory or in a file.
 
-use std::{io, ops::Range, sync::Arc, time::Duration};
-
-use bytes::Bytes;
-use proofgate_core::Header;
-use tokio::{
-    sync::{broadcast, watch},
-    time::Instant,
+use std::{
+    fs::File,
+    io,
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
 };
 
-use super::{BLOCK_BYTES, blocks::Block, budget::MAX_WINDOW_BYTES, segment::Segment};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use proofgate_core::{Header, Refusal, flow::BLOCK_BYTES};
+use proofgate_proof::Projection;
+use tokio::{sync::watch, time::Instant};
 
-/// A whole or partial body on disk.
+use super::{assembler::Assembler, resources::Resources, sender::BodyReader};
+use crate::run_blocking;
+
+/// The disk or the cached pages may be wrong only once.
+const MAX_READ_ATTEMPTS: usize = 3;
+
+/// A whole or partial body.
 pub struct Record {
     pub(super) header: Header,
-    pub(super) slot: u64,
-    /// [`Segment::count_failed_syncs`] before the first write.
-    pub(super) failed_sync_count: u64,
-    pub(super) segment: Arc<Segment>,
-    pub(super) written: watch::Sender<Vec<WrittenBlock>>,
-    /// The index and the payload of new blocks. A block stays in memory until every reader has taken it.
-    pub(super) arrivals: broadcast::Sender<(usize, Bytes)>,
+    length: usize,
+    /// The file of the blocks that are not in memory, and the position of the body in it.
+    pub(super) file: (Arc<Path>, u64),
+    resources: Arc<Resources>,
+    /// `None` once the body is discarded.
+    pub(super) blocks: watch::Sender<Option<Vec<Block>>>,
+    /// The bytes of the blocks and of the incomplete block.
+    pub(super) received_bytes: AtomicUsize,
+    /// The state of an incomplete body between two transfers.
+    pub(super) idle_assembler: Mutex<Option<Box<Assembler>>>,
+    /// Set once the body is whole and matches its header.
+    pub(super) projection: OnceLock<Result<Projection, Refusal>>,
+    /// Whether a fold holds the update or the submission is refused, so that only a recount could read the body.
+    pub(super) is_settled: AtomicBool,
 }
 
-pub(super) struct WrittenBlock {
-    /// The CRC-32 of the payload as it was hashed, so that a later read needs no second hash.
-    checksum: u32,
-    written_at: Instant,
+pub(super) struct Block {
+    location: Location,
+    added_at: Instant,
+}
+
+#[derive(Clone)]
+pub(super) enum Location {
+    /// Whole aligned pages, which begin with the block.
+    Memory(Bytes),
+    /// The CRC-32 of the block, so that a read needs no second hash.
+    File(u32),
 }
 
 impl Record {
-    pub(super) fn new(segment: &Arc<Segment>, header: Header, slot: u64) -> Arc<Self> {
-        let capacity = (segment.layout.count_blocks()).min(MAX_WINDOW_BYTES / BLOCK_BYTES);
+    pub(super) fn new(
+        resources: &Arc<Resources>,
+        header: Header,
+        length: usize,
+        file: (Arc<Path>, u64),
+    ) -> Arc<Self> {
         Arc::new(Self {
             header,
-            slot,
-            failed_sync_count: segment.count_failed_syncs(),
-            segment: segment.clone(),
-            written: watch::Sender::default(),
-            arrivals: broadcast::Sender::new(capacity),
+            length,
+            file,
+            resources: resources.clone(),
+            blocks: watch::Sender::new(Some(Vec::new())),
+            received_bytes: AtomicUsize::default(),
+            idle_assembler: Mutex::default(),
+            projection: OnceLock::new(),
+            is_settled: AtomicBool::default(),
         })
     }
 
-    /// Returns the number of bytes of the body that are on disk.
+    /// Returns the number of bytes in the complete blocks.
     pub fn count_written_bytes(&self) -> usize {
-        (self.segment.layout).count_payload_bytes(self.count_written_blocks())
+        let block_count = self.blocks.borrow().as_ref().map_or(0, Vec::len);
+        self.length.min(block_count * BLOCK_BYTES)
     }
 
-    /// Returns whether the whole body is on disk.
+    /// Returns whether the node has every block.
     pub fn is_complete(&self) -> bool {
-        self.count_written_blocks() == self.segment.layout.count_blocks()
+        self.count_written_bytes() == self.length
     }
 
-    /// Returns once the whole body is on disk.
+    /// Returns once the node has every block, or has discarded the body.
     pub async fn wait_until_complete(&self) {
-        let block_count = self.segment.layout.count_blocks();
-        _ = (self.written.subscribe())
-            .wait_for(|written| written.len() == block_count)
-            .await;
+        self.wait_for_block((self.length - 1) / BLOCK_BYTES).await;
     }
 
-    /// Returns for how long the byte at `offset` has been on disk.
+    /// Returns for how long the block with the byte at `offset` has been complete.
     pub fn get_age(&self, offset: u64) -> Duration {
-        let (layout, written) = (self.segment.layout, self.written.borrow());
-        let offset = Some(offset as usize).filter(|&offset| offset < layout.payload_length);
-        let block = offset.and_then(|offset| written.get(layout.find_block(offset)));
-        block.map_or(Duration::ZERO, |block| block.written_at.elapsed())
+        let blocks = self.blocks.borrow();
+        let offset = Some(offset as usize).filter(|&offset| offset < self.length);
+        let block = offset.and_then(|offset| blocks.as_ref()?.get(offset / BLOCK_BYTES));
+        block.map_or(Duration::ZERO, |block| block.added_at.elapsed())
     }
 
-    pub(super) fn count_written_blocks(&self) -> usize {
-        self.written.borrow().len()
+    pub(super) fn is_discarded(&self) -> bool {
+        self.blocks.borrow().is_none()
     }
 
-    /// Hands the next block to the readers, unless they are `window` bytes behind. They then read it from disk.
-    pub(super) fn offer_block(&self, block: &Block, window: usize) {
-        if self.arrivals.len() * BLOCK_BYTES < window {
-            _ = (self.arrivals).send((block.index, block.payload.clone()));
-        }
+    /// Frees the body. Every later read fails.
+    pub(super) fn discard(&self) {
+        self.blocks.send_replace(None);
+        self.idle_assembler.lock().take();
     }
 
-    /// Notes that the next block is on disk.
-    pub(super) fn add_written_block(&self, payload: &[u8]) {
-        let block = WrittenBlock {
-            checksum: crc32fast::hash(payload),
-            written_at: Instant::now(),
-        };
-        self.written.send_modify(|written| written.push(block));
-    }
-
-    /// Reads `range` of the body, which is on disk and not empty, and verifies the blocks that hold it.
-    pub(super) fn read_range(&self, range: Range<usize>) -> io::Result<Bytes> {
-        let layout = self.segment.layout;
-        let blocks = layout.find_block(range.start)..layout.find_block(range.end - 1) + 1;
-        let start = layout.count_payload_bytes(blocks.start);
-        let end = layout.count_payload_bytes(blocks.end);
-        let bytes = self.segment.read_payload(self.slot, start..end)?;
-        for index in blocks {
-            let block = layout.get_payload_range(index);
-            let checksum = crc32fast::hash(&bytes[block.start - start..block.end - start]);
-            if checksum != self.written.borrow()[index].checksum {
-                return Err(io::Error::other(format!("block {index} has changed")));
+    pub(super) fn add_block(&self, location: Location) {
+        let added_at = Instant::now();
+        (self.blocks).send_modify(|blocks| {
+            if let Some(blocks) = blocks {
+                blocks.push(Block { location, added_at });
             }
+        });
+    }
+
+    /// Returns the index and the pages of the first block that is in memory.
+    pub(super) fn find_resident_block(&self) -> Option<(usize, Bytes)> {
+        let blocks = self.blocks.borrow();
+        let blocks = blocks.as_ref()?;
+        // Blocks are spilled in order.
+        let index = blocks.partition_point(|it| matches!(it.location, Location::File(_)));
+        match &blocks.get(index)?.location {
+            Location::Memory(pages) => Some((index, pages.clone())),
+            Location::File(_) => None,
         }
-        Ok(bytes.slice(range.start - start..range.end - start))
+    }
+
+    /// Frees the `pages` of block `index`, which are in the file.
+    pub(super) fn mark_spilled(&self, index: usize, pages: Bytes) {
+        let checksum = crc32fast::hash(&pages[..self.get_block_length(index)]);
+        self.blocks.send_modify(|blocks| {
+            if let Some(blocks) = blocks {
+                blocks[index].location = Location::File(checksum);
+            }
+        });
+    }
+
+    /// Returns `range` of the body, of which the node has every block. A corrupt body is discarded, and gives `None`.
+    /// It blocks if the body is spilled.
+    pub(super) fn read_range(&self, range: Range<usize>) -> Option<Bytes> {
+        let indices = range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES);
+        let pieces = indices.map(|index| {
+            let (block, start) = (self.read_block(index)?, index * BLOCK_BYTES);
+            Some(block.slice(range.start.saturating_sub(start)..block.len().min(range.end - start)))
+        });
+        Some(match &pieces.collect::<Option<Vec<_>>>()?[..] {
+            [piece] => piece.clone(),
+            pieces => pieces.concat().into(),
+        })
+    }
+
+    fn get_block_length(&self, index: usize) -> usize {
+        BLOCK_BYTES.min(self.length - index * BLOCK_BYTES)
+    }
+
+    /// Returns `None` if the body is discarded.
+    async fn wait_for_block(&self, index: usize) -> Option<Location> {
+        let mut receiver = self.blocks.subscribe();
+        let blocks = receiver.wait_for(|it| it.as_ref().is_none_or(|it| it.len() > index));
+        Some(blocks.await.ok()?.as_ref()?[index].location.clone())
+    }
+
+    fn read_block(&self, index: usize) -> Option<Bytes> {
+        let location = self.blocks.borrow().as_ref()?[index].location.clone();
+        let checksum = match location {
+            Location::Memory(pages) => return Some(pages.slice(..self.get_block_length(index))),
+            Location::File(checksum) => checksum,
+        };
+        let read = || {
+            let block = self.read_file(index)?;
+            (crc32fast::hash(&block) == checksum)
+                .then_some(block)
+                .ok_or_else(|| io::Error::other(format!("block {index} has changed")))
+        };
+        self.repeat_read(read)
+    }
+
+    /// Returns block `index` of the file, unchecked.
+    pub(super) fn read_file(&self, index: usize) -> io::Result<Bytes> {
+        self.resources.observer.inject_fault("spill_read")?;
+        let length = self.get_block_length(index);
+        let mut pages = self.resources.pool.take_pages(length);
+        let position = self.file.1 + (index * BLOCK_BYTES) as u64;
+        File::open(&self.file.0)?.read_exact_at(&mut pages[..length], position)?;
+        Ok(Bytes::from_owner(pages).slice(..length))
+    }
+
+    /// Repeats a checked `read` of the file, and discards the body if it keeps failing.
+    pub(super) fn repeat_read<T>(&self, read: impl Fn() -> io::Result<T>) -> Option<T> {
+        let result = (1..MAX_READ_ATTEMPTS).fold(read(), |result, _| {
+            result.or_else(|_| {
+                #[cfg(target_os = "linux")]
+                rustix::fs::fadvise(
+                    File::open(&self.file.0)?,
+                    0,
+                    None,
+                    rustix::fs::Advice::DontNeed,
+                )?;
+                read()
+            })
+        });
+        // The file of a discarded body may be overwritten or deleted.
+        if let Err(cause) = &result
+            && !self.is_discarded()
+        {
+            self.discard();
+            let (bank, round) = (self.header.bank, self.header.round);
+            let message =
+                format!("the stored body of bank {bank} in round {round} is corrupt: {cause}");
+            self.resources.observer.raise_alarm("corrupt_body", message);
+        }
+        result.ok()
+    }
+
+    pub(super) fn is_stored(&self) -> bool {
+        self.projection.get().is_some()
+    }
+
+    pub(super) fn is_settled(&self) -> bool {
+        self.is_settled.load(Relaxed)
+    }
+}
+
+/// Follows the blocks while they arrive, for the next holder.
+impl BodyReader for Arc<Record> {
+    async fn read_from(&mut self, offset: usize) -> Option<Bytes> {
+        let (record, index) = (self.clone(), offset / BLOCK_BYTES);
+        let block = match self.wait_for_block(index).await? {
+            Location::Memory(pages) => pages.slice(..self.get_block_length(index)),
+            Location::File(_) => run_blocking(move || record.read_block(index)).await?,
+        };
+        Some(block.slice(offset % BLOCK_BYTES..))
     }
 }

@@ -1,51 +1,49 @@
-//! The bodies of one round: which are durable, and how they are read.
+//! The bodies of one round, and how they are read.
 
 use std::{
-    collections::{BTreeMap, HashMap, HashSet},
+    collections::BTreeMap,
     io,
     ops::{Range, RangeInclusive},
-    sync::{Arc, Weak, atomic::Ordering::Relaxed},
+    path::Path,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::{BankId, Body, Digest, Refusal, RoundId, SubmissionId};
+use proofgate_core::{
+    BankId, Body, Digest, Header, Refusal, RoundId, SubmissionId, flow::BLOCK_BYTES,
+};
 use proofgate_proof::{Projection, RoundContext};
-use proofgate_transport::Status;
-use tokio::sync::{mpsc, oneshot};
 
 use super::{
-    Digester, Record,
-    partial::Entry,
+    budget::Budget,
+    digester::{Digester, Mismatch},
+    entry::Entry,
+    eviction::Evictor,
+    proof_store::ProofStore,
+    record::{Location, Record},
     resources::Resources,
-    segment::{Commit, Segment},
 };
-use crate::run_blocking;
 
-const MAX_COMMIT_BATCH: usize = 256;
-
-/// The bodies of one round on this node. The methods that read them block.
+/// The bodies of one round on this node. The methods that read them block if they are spilled.
 pub struct RoundBodies {
     /// The public inputs of the round.
     pub context: Arc<RoundContext>,
     /// The digest of the announcement that `context` comes from.
     pub announcement: Digest,
-    pub(super) segment: Arc<Segment>,
+    /// Whether a body counts as stored only once its proof is durable.
+    pub(super) retains_proofs: bool,
+    pub(super) proofs: Arc<ProofStore>,
     pub(super) resources: Arc<Resources>,
+    pub(super) budget: Arc<Budget>,
+    pub(super) evictor: Arc<Evictor>,
+    pub(super) spill_path: Arc<Path>,
+    pub(super) next_spill_offset: AtomicU64,
     /// Every body that this process has begun to receive.
     pub(super) entries: Mutex<BTreeMap<SubmissionId, Arc<Entry>>>,
-    /// The durable bodies that this process has hashed.
-    checked: Mutex<HashMap<SubmissionId, Arc<CheckedBody>>>,
-    /// The slots that have been checked against the reserved space.
-    admitted_slots: Mutex<HashSet<u64>>,
-    /// Each commit holds a reservation, which bounds the queue.
-    commits: mpsc::UnboundedSender<(Commit, oneshot::Sender<Result<(), Status>>)>,
-}
-
-/// A body that matches its header.
-pub(super) struct CheckedBody {
-    pub record: Arc<Record>,
-    pub projection: Result<Projection, Refusal>,
 }
 
 impl RoundBodies {
@@ -54,40 +52,29 @@ impl RoundBodies {
         RoundId::from(&*self.context)
     }
 
-    pub(super) fn start(
-        context: Arc<RoundContext>,
-        announcement: Digest,
-        segment: Arc<Segment>,
-        resources: Arc<Resources>,
-    ) -> Arc<Self> {
-        let (commits, queue) = mpsc::unbounded_channel();
-        let bodies = Arc::new(Self {
-            context,
-            announcement,
-            segment,
-            resources,
-            entries: Mutex::default(),
-            checked: Mutex::default(),
-            admitted_slots: Mutex::default(),
-            commits,
-        });
-        tokio::spawn(commit_in_batches(Arc::downgrade(&bodies), queue));
-        bodies
-    }
-
     /// Returns the length of each body.
     pub fn get_body_length(&self) -> usize {
-        self.segment.layout.payload_length
+        Body::get_length(&self.context.parameters)
     }
 
-    /// Returns whether the body `id` is durable here, as far as no read has shown otherwise.
+    /// Returns whether the whole body `id` is here, as far as no read has shown otherwise.
     pub fn contains(&self, id: SubmissionId) -> bool {
-        self.segment.find_slot(id).is_some()
+        match self.find_record(id) {
+            Some(record) => record.is_stored() && !record.is_discarded(),
+            None => self
+                .proofs
+                .find_synced_body(self.context.round, id)
+                .is_some(),
+        }
     }
 
-    /// Returns the offset at which a new transfer of the body `id` would probably resume.
+    /// Returns the number of bytes of the body `id` that a new transfer would skip.
     pub fn count_held_bytes(&self, id: SubmissionId) -> u64 {
-        (self.entries.lock().get(&id)).map_or(0, |entry| entry.held_bytes.load(Relaxed))
+        if self.contains(id) {
+            return self.get_body_length() as u64;
+        }
+        let record = self.find_record(id).filter(|it| !it.is_discarded());
+        record.map_or(0, |it| it.received_bytes.load(Relaxed) as u64)
     }
 
     /// Returns the number of different bodies of `bank` that this process has begun to receive.
@@ -104,25 +91,27 @@ impl RoundBodies {
         entries.contains_key(&id)
     }
 
-    /// Returns the record of the durable body `id`.
-    pub fn find_record(&self, id: SubmissionId) -> Option<Arc<Record>> {
-        Some(self.find_checked(id)?.record.clone())
+    /// Notes that only a recount could read the body `id`, which is then the first to leave memory.
+    pub fn mark_settled(&self, id: SubmissionId) {
+        let record = self.find_record(id);
+        if let Some(record) = record.filter(|it| it.is_stored()) {
+            record.is_settled.store(true, Relaxed);
+        }
     }
 
     /// Returns the commitment and the proof of the body `id`, and the projection of its masked update.
     pub fn read_proof(&self, id: SubmissionId) -> Option<(Bytes, Result<Projection, Refusal>)> {
-        let body = self.find_checked(id)?;
-        let proof_end = Body::get_proof_end(&self.context.parameters);
-        let proof = self.read_record(&body.record, 0..proof_end)?;
-        Some((proof, body.projection.clone()))
+        let record = self.find_stored(id)?;
+        let proof = record.read_range(0..Body::get_proof_end(&self.context.parameters))?;
+        Some((proof, record.projection.get()?.clone()))
     }
 
     /// Returns the part of `range` that the body `id` has. A corrupt body is discarded, and gives `None`.
     pub fn read_body(&self, id: SubmissionId, range: Range<usize>) -> Option<Bytes> {
-        let record = self.find_record(id)?;
-        match range.start..range.end.min(self.segment.layout.payload_length) {
+        let record = self.find_stored(id)?;
+        match range.start..range.end.min(self.get_body_length()) {
             range if range.is_empty() => Some(Bytes::new()),
-            range => self.read_record(&record, range),
+            range => record.read_range(range),
         }
     }
 
@@ -132,109 +121,73 @@ impl RoundBodies {
         self.read_body(id, start + range.start..start + range.end)
     }
 
-    pub(super) fn read_record(&self, record: &Arc<Record>, range: Range<usize>) -> Option<Bytes> {
-        let error = match self
-            .segment
-            .repeat_read(|| record.read_range(range.clone()))
-        {
-            Ok(bytes) => return Some(bytes),
-            Err(error) => error,
+    pub(super) fn open_entry(&self, id: SubmissionId) -> Arc<Entry> {
+        self.entries.lock().entry(id).or_default().clone()
+    }
+
+    fn find_record(&self, id: SubmissionId) -> Option<Arc<Record>> {
+        self.entries.lock().get(&id)?.find_record()
+    }
+
+    pub(super) fn list_records(&self) -> Vec<Arc<Record>> {
+        Vec::from_iter(
+            self.entries
+                .lock()
+                .values()
+                .filter_map(|entry| entry.find_record()),
+        )
+    }
+
+    /// Replaces the body of `entry` with an empty one.
+    pub(super) fn create_record(&self, entry: &Entry, header: &Header) -> Arc<Record> {
+        let length = self.get_body_length();
+        let allocate = || {
+            (self.next_spill_offset).fetch_add(length.next_multiple_of(BLOCK_BYTES) as u64, Relaxed)
         };
-        let id = record.header.compute_id();
-        let mut checked = self.checked.lock();
-        // A newer copy may have replaced the record.
-        if (checked.get(&id)).is_some_and(|body| Arc::ptr_eq(&body.record, record)) {
-            checked.remove(&id);
-            self.discard_body(id, &error);
-        }
-        None
-    }
-
-    /// Allocates the record in `slot`, or fails if that would take reserved space. It blocks.
-    pub(super) fn admit_slot(&self, slot: u64) -> io::Result<()> {
-        let (segment, reserved_bytes) =
-            (&self.segment, self.resources.observer.get_reserved_bytes());
-        let mut admitted_slots = self.admitted_slots.lock();
-        if reserved_bytes == 0 || admitted_slots.contains(&slot) {
-            return Ok(());
-        }
-        let disk =
-            rustix::fs::statvfs(segment.path.parent().expect("a segment is in a directory"))?;
-        let free_bytes = disk.f_bavail * disk.f_frsize;
-        if free_bytes < reserved_bytes.saturating_add(segment.layout.get_record_length() as u64) {
-            let message = format!("{free_bytes} bytes are free, and {reserved_bytes} are reserved");
-            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
-        }
-        segment.preallocate_slot(slot);
-        admitted_slots.insert(slot);
-        Ok(())
-    }
-
-    /// Makes `body` durable. The caller has written all of it but `payload_start`.
-    pub(super) async fn commit_body(
-        &self,
-        body: CheckedBody,
-        payload_start: Bytes,
-    ) -> Result<(), Status> {
-        let (record, (responder, response)) = (body.record.clone(), oneshot::channel());
-        let commit = Commit {
-            header: record.header.clone(),
-            slot: record.slot,
-            payload_start: payload_start.clone(),
-            failed_sync_count: record.failed_sync_count,
-        };
-        let _operation = self.resources.disk.begin_operation();
-        _ = self.commits.send((commit, responder));
-        let shutdown = |_| Status::unavailable("the node is shutting down");
-        response.await.map_err(shutdown)??;
-        if record.count_written_blocks() == 0 {
-            record.add_written_block(&payload_start);
-        }
-        let id = record.header.compute_id();
-        self.checked.lock().insert(id, Arc::new(body));
-        Ok(())
-    }
-
-    /// Returns the durable body `id`. One that an earlier process stored is hashed first.
-    fn find_checked(&self, id: SubmissionId) -> Option<Arc<CheckedBody>> {
-        if let Some(body) = self.checked.lock().get(&id) {
-            return Some(body.clone());
-        }
-        let slot = self.segment.find_slot(id)?;
-        let body = self.segment.repeat_read(|| self.check_slot(id, slot));
-        let body = body.inspect_err(|error| self.discard_body(id, error));
-        let body = Arc::new(body.ok()?);
-        Some(self.checked.lock().entry(id).or_insert(body).clone())
-    }
-
-    fn check_slot(&self, id: SubmissionId, slot: u64) -> io::Result<CheckedBody> {
-        let header = (self.segment.read_header(slot)?)
-            .filter(|header| header.compute_id() == id)
-            .ok_or_else(|| io::Error::other("its header has changed"))?;
-        let describe = |mismatch: super::Mismatch| io::Error::other(mismatch.0.to_string());
-        let mut digester = Digester::new(self.context.clone(), header.clone());
-        let (record, layout) = (
-            Record::new(&self.segment, header, slot),
-            self.segment.layout,
+        let file = (
+            self.spill_path.clone(),
+            *entry.spill_offset.get_or_init(allocate),
         );
-        for index in 0..layout.count_blocks() {
-            let payload = (self.segment).read_payload(slot, layout.get_payload_range(index))?;
-            digester.update(&payload).map_err(describe)?;
-            record.add_written_block(&payload);
-        }
-        let projection = digester.finish().map_err(describe)?;
-        Ok(CheckedBody { record, projection })
+        let record = Record::new(&self.resources, header.clone(), length, file);
+        self.evictor.add_record(&record);
+        entry.replace_record(record.clone());
+        record
     }
 
-    fn discard_body(&self, id: SubmissionId, cause: &io::Error) {
-        if self.segment.discard(id) {
-            let (bank, round) = (id.bank, self.context.round);
-            self.resources.record_disk_failure();
-            self.resources.observer.raise_alarm(
-                "corrupt_body",
-                format!("the stored body of bank {bank} in round {round} is corrupt: {cause}"),
-            );
+    /// Returns the whole body `id`. It blocks for one that release 0.4 has synced.
+    pub(super) fn find_stored(&self, id: SubmissionId) -> Option<Arc<Record>> {
+        let record = self.find_record(id);
+        (record.or_else(|| self.load_synced_body(id)))
+            .filter(|it| it.is_stored() && !it.is_discarded())
+    }
+
+    /// Checks a body that release 0.4 has synced against its header, and takes it for a spilled one.
+    fn load_synced_body(&self, id: SubmissionId) -> Option<Arc<Record>> {
+        let (header, file) = self.proofs.find_synced_body(self.context.round, id)?;
+        let record = Record::new(&self.resources, header, self.get_body_length(), file);
+        let describe = |mismatch: Mismatch| io::Error::other(mismatch.0.to_string());
+        let digest = || {
+            let mut digester = Digester::new(self.context.clone(), record.header.clone());
+            let indices = 0..self.get_body_length().div_ceil(BLOCK_BYTES);
+            let checksums = indices.map(|index| {
+                let block = record.read_file(index)?;
+                digester.update(&block).map_err(describe)?;
+                Ok(crc32fast::hash(&block))
+            });
+            let checksums = checksums.collect::<io::Result<Vec<_>>>()?;
+            Ok((checksums, digester.finish().map_err(describe)?))
+        };
+        if let Some((checksums, projection)) = record.repeat_read(digest) {
+            (checksums.into_iter()).for_each(|it| record.add_block(Location::File(it)));
+            record.projection.get_or_init(|| projection);
         }
+        Some(
+            self.open_entry(id)
+                .record
+                .lock()
+                .get_or_insert(record)
+                .clone(),
+        )
     }
 }
 
@@ -244,33 +197,4 @@ fn get_id_range(bank: BankId) -> RangeInclusive<SubmissionId> {
         digest: Digest([byte; 32]),
     });
     first..=last
-}
-
-/// Group commit: the bodies that arrive during one sync share the next.
-async fn commit_in_batches(
-    bodies: Weak<RoundBodies>,
-    mut queue: mpsc::UnboundedReceiver<(Commit, oneshot::Sender<Result<(), Status>>)>,
-) {
-    let mut batch = Vec::new();
-    while queue.recv_many(&mut batch, MAX_COMMIT_BATCH).await > 0
-        && let Some(bodies) = bodies.upgrade()
-    {
-        let (commits, responders): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-        run_blocking(move || {
-            // A body of one block is written only now.
-            let results = (commits.iter().try_for_each(|it| bodies.admit_slot(it.slot)))
-                .and_then(|()| bodies.segment.commit_records(&commits))
-                .map_err(|error| bodies.resources.report_disk_error(&error));
-            for (index, responder) in responders.into_iter().enumerate() {
-                _ = responder.send(match &results {
-                    Ok(are_durable) if are_durable[index] => Ok(()),
-                    Ok(_) => Err(Status::unavailable(
-                        "a sync of the body store failed while this body was being written",
-                    )),
-                    Err(status) => Err(status.clone()),
-                });
-            }
-        })
-        .await;
-    }
 }

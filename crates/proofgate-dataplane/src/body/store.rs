@@ -1,474 +1,275 @@
-//! The bodies of the current round and the retained proofs, one segment each per round.
+//! The bodies of the rounds in progress and the retained proofs, for all tasks on one node.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
-    fs::File,
+    collections::BTreeMap,
+    convert::Infallible,
+    fs::{self, File},
     io,
-    path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
+    path::Path,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::{Body, Digest, Header, SubmissionId};
-use proofgate_proof::{Parameters, RoundContext};
+use proofgate_core::{Body, Digest, RoundId, TaskId, retention::Retention};
+use proofgate_proof::RoundContext;
 use proofgate_transport::Status;
-use tokio::time::Instant;
 
 use super::{
-    RoundBodies,
     budget::Budget,
-    layout::Layout,
-    resources::{
-        DISK_ERROR_WINDOW, DISK_HANG_TIMEOUT, DISK_STALL_TIMEOUT, DiskQueue, RATE_TIME_CONSTANT,
-        Resources, StoreObserver,
-    },
-    segment::{Commit, Segment},
+    eviction::Evictor,
+    proof_store::ProofStore,
+    resources::{Resources, StoreObserver},
+    round::RoundBodies,
 };
-use crate::{disk::sync_parent, pages::PagePool, run_blocking};
+use crate::{disk::sync_parent, run_blocking};
 
-const MAX_PROOF_BATCH_BYTES: usize = 16 << 20;
-
-/// The directory of bodies of one task on one node.
+/// The bodies on one node. Its directory has the files of the default task, and a subdirectory for each other task.
 pub struct BodyStore {
-    pub(super) directory: PathBuf,
-    segments: Mutex<BTreeMap<SegmentName, Arc<Segment>>>,
-    /// The rounds that had a segment at the start, until [`Self::discard_corrupt_proofs`] has read them.
-    unverified_rounds: Mutex<BTreeSet<u64>>,
-    /// Held while proofs are copied from their bodies or checked, so that the check misses none.
-    copy_lock: Mutex<()>,
-    /// The bodies whose proofs could not be read intact for their copy, each with the `certified_count` at that time.
-    unreadable_bodies: Mutex<BTreeMap<(SegmentName, SubmissionId), u64>>,
-    /// The segments that have left `segments`, and whose files are not deleted yet.
-    undeleted: Mutex<BTreeSet<SegmentName>>,
-    current: tokio::sync::Mutex<Option<Arc<RoundBodies>>>,
-    /// The rounds up to this one take no more bodies. It changes only under the lock of `current`.
-    certified_count: AtomicU64,
-    /// Held while a segment of proofs is written or deleted.
-    proof_lock: Mutex<()>,
-    pub(super) resources: Arc<Resources>,
-    pool: Arc<PagePool>,
+    root: Arc<ProofStore>,
+    tasks: Mutex<BTreeMap<TaskId, TaskBodies>>,
+    resources: Arc<Resources>,
+    budget: Arc<Budget>,
+    evictor: Arc<Evictor>,
     _lock: File,
 }
 
-/// The name of a segment: `<round>-<proof length>-<payload length>.<kind>`. A segment of proofs holds the start of each body.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct SegmentName {
-    round: u64,
-    proof_length: usize,
-    pub payload_length: usize,
+struct TaskBodies {
+    proofs: Arc<ProofStore>,
+    /// The round in progress, and earlier ones whose end is not confirmed or whose proofs may be missing.
+    rounds: BTreeMap<u64, Arc<RoundBodies>>,
+    /// The rounds up to this one take no more bodies.
+    certified_count: u64,
+}
+
+/// The memory of a [`BodyStore`], and its totals since the start.
+#[derive(Clone, Copy, Debug)]
+pub struct StoreUsage {
+    /// The memory that bodies take.
+    pub used_bytes: usize,
+    /// The memory that is mapped for further bodies.
+    pub spare_bytes: usize,
+    /// The limit of `used_bytes`.
+    pub limit_bytes: usize,
+    /// The bytes that were written to spill files.
+    pub spilled_bytes: u64,
+    /// The settled bodies that were dropped because the disk did not keep up.
+    pub dropped_count: u64,
+    /// The bytes of retained proofs that were synced before their bodies counted as stored.
+    pub synced_bytes: u64,
+}
+
+impl TaskBodies {
+    fn new(proofs: Arc<ProofStore>) -> Self {
+        Self {
+            proofs,
+            rounds: BTreeMap::new(),
+            certified_count: 0,
+        }
+    }
 }
 
 impl BodyStore {
-    /// Opens or creates `directory`. Transfers get `memory_bytes` in total.
+    /// Opens or creates `directory`. Transfers get `transfer_bytes` of working memory in total, which is also the first
+    /// limit of the bodies' memory.
     pub fn open(
         directory: &Path,
-        memory_bytes: usize,
+        default_task: TaskId,
+        transfer_bytes: usize,
         observer: Arc<dyn StoreObserver>,
-    ) -> io::Result<Arc<Self>> {
-        let resources = Arc::new(Resources {
-            budget: Budget::new(memory_bytes),
-            disk: DiskQueue::new(),
-            observer,
-            failed_at: Mutex::default(),
-            recent_bytes: Mutex::new((0.0, Instant::now())),
-        });
-        Self::open_with(directory, resources, Arc::default())
-    }
-
-    /// Opens or creates the subdirectory `name`, as a store that shares the memory and the disk queue of this one.
-    pub(super) fn open_subdirectory(&self, name: &str) -> io::Result<Arc<Self>> {
-        let directory = self.directory.join(name);
-        Self::open_with(&directory, self.resources.clone(), self.pool.clone())
-    }
-
-    fn open_with(
-        directory: &Path,
-        resources: Arc<Resources>,
-        pool: Arc<PagePool>,
     ) -> io::Result<Arc<Self>> {
         fs::create_dir_all(directory)?;
         sync_parent(directory)?;
         let lock = File::open(directory)?;
-        lock.try_lock()
-            .map_err(|_| io::Error::other("another node uses it"))?;
-        let store = Self {
-            directory: directory.to_owned(),
-            segments: Mutex::default(),
-            unverified_rounds: Mutex::default(),
-            copy_lock: Mutex::default(),
-            unreadable_bodies: Mutex::default(),
-            undeleted: Mutex::default(),
-            current: Default::default(),
-            certified_count: AtomicU64::default(),
-            proof_lock: Mutex::default(),
-            resources,
-            pool,
-            _lock: lock,
-        };
+        (lock.try_lock()).map_err(|_| io::Error::other("another node uses it"))?;
+        let resources = Resources::new(observer);
+        resources.pool.set_limit(transfer_bytes);
+        let root = ProofStore::new(directory.to_owned(), &resources);
+        let mut tasks = BTreeMap::from([(default_task, TaskBodies::new(root.clone()))]);
         for entry in fs::read_dir(directory)? {
-            if let Some(name) = SegmentName::parse(&entry?.file_name().to_string_lossy()) {
-                store.open_segment(name)?;
-                store.unverified_rounds.lock().insert(name.round);
+            let entry = entry?;
+            if let Ok(task) = entry.file_name().to_string_lossy().parse() {
+                tasks.insert(
+                    task,
+                    TaskBodies::new(ProofStore::new(entry.path(), &resources)),
+                );
             }
         }
-        Ok(Arc::new(store))
+        tasks
+            .values()
+            .try_for_each(|task| task.proofs.open_files())?;
+        Ok(Arc::new(Self {
+            root,
+            tasks: Mutex::new(tasks),
+            budget: Budget::new(transfer_bytes),
+            evictor: Evictor::new(&resources),
+            resources,
+            _lock: lock,
+        }))
     }
 
-    /// Returns the bodies of the round of `context`. `compute_announcement` returns the digest of its announcement.
-    pub async fn open_round(
-        self: &Arc<Self>,
+    /// Spills bodies whenever their memory is near its limit.
+    pub fn spill_bodies(&self) -> impl Future<Output = Infallible> + use<> {
+        self.evictor.clone().spill_bodies()
+    }
+
+    /// Returns the retained proofs of `task`, which the caller knows to exist.
+    pub fn open_proofs(&self, task: TaskId) -> Arc<ProofStore> {
+        self.update_task(task, |task| task.proofs.clone())
+    }
+
+    /// Returns the retained proofs of `task`, if this node has opened them or has any.
+    pub fn find_proofs(&self, task: TaskId) -> Option<Arc<ProofStore>> {
+        Some(self.tasks.lock().get(&task)?.proofs.clone())
+    }
+
+    /// Returns the bodies of the round of `context`, whose `announcement` the caller has verified. It does not block.
+    pub fn open_round(
+        &self,
         context: Arc<RoundContext>,
-        compute_announcement: impl FnOnce() -> Digest,
+        announcement: Digest,
+        retains_proofs: bool,
     ) -> Result<Arc<RoundBodies>, Status> {
-        let mut current = self.current.lock().await;
-        let open_round = current.as_ref().map(|bodies| bodies.context.round);
-        // Two tables of one round would let two transfers write one body.
-        if open_round > Some(context.round) || context.round <= self.certified_count.load(SeqCst) {
-            return Err(Status::unavailable(format!(
-                "round {} has ended",
-                context.round
-            )));
-        }
-        if let Some(bodies) = current
-            .clone()
-            .filter(|_| open_round == Some(context.round))
-        {
-            return Ok(bodies);
-        }
-        let name = SegmentName {
-            round: context.round,
-            proof_length: Body::get_proof_end(&context.parameters),
-            payload_length: Body::get_length(&context.parameters),
-        };
-        let store = self.clone();
-        let segment = (self.resources.disk)
-            .run_write(move || store.open_segment(name))
-            .await
-            .map_err(|error| self.resources.report_disk_error(&error))?;
-        let bodies = RoundBodies::start(
-            context,
-            compute_announcement(),
-            segment,
-            self.resources.clone(),
-        );
-        Ok(current.insert(bodies).clone())
+        let round = RoundId::from(&*context);
+        self.update_task(round.task, |task| {
+            let latest_number = task.rounds.keys().next_back().copied();
+            if latest_number > Some(round.number) || round.number <= task.certified_count {
+                return Err(Status::unavailable(format!("{round} has ended")));
+            }
+            let create_bodies = || RoundBodies {
+                context,
+                announcement,
+                retains_proofs,
+                proofs: task.proofs.clone(),
+                resources: self.resources.clone(),
+                budget: self.budget.clone(),
+                evictor: self.evictor.clone(),
+                spill_path: task
+                    .proofs
+                    .directory
+                    .join(format!("{}.spill", round.number))
+                    .into(),
+                next_spill_offset: 0.into(),
+                entries: Mutex::default(),
+            };
+            Ok((task.rounds.entry(round.number))
+                .or_insert_with(|| create_bodies().into())
+                .clone())
+        })
     }
 
-    /// Reads the commitment and the proof of a submission. The caller checks them against the header that it holds.
-    pub fn read_proof(&self, round: u64, id: SubmissionId) -> io::Result<Option<Bytes>> {
-        let segments = self.segments.lock().clone();
-        let mut segments = segments.iter().filter(|(name, _)| name.round == round);
-        let read = segments.find_map(|(name, segment)| {
-            Some(segment.read_payload(segment.find_slot(id)?, 0..name.proof_length))
+    /// Frees the bodies of the certified rounds of `task`, except for rounds whose proofs may have to be saved. It does
+    /// not wait for the disk.
+    pub fn free_ended(&self, task: TaskId, retention: &Retention) {
+        let is_ended = |&number: &u64, bodies: &mut Arc<RoundBodies>| {
+            bodies.retains_proofs || !retention.proof_rounds.contains(&number)
+        };
+        let ended = self.update_task(task, |task| {
+            task.certified_count = task.certified_count.max(retention.certified_count);
+            Vec::from_iter(
+                task.rounds
+                    .extract_if(..=retention.certified_count, is_ended),
+            )
         });
-        read.transpose()
+        (ended.iter().flat_map(|(_, bodies)| bodies.list_records())).for_each(|it| it.discard());
     }
 
-    /// Reads a discarded record of `header` again, and returns its proof if that is intact after all.
-    pub async fn recover_proof(&self, header: Header, parameters: Parameters) -> Option<Bytes> {
-        let (segments, id) = (self.segments.lock().clone(), header.compute_id());
-        let read = move || {
-            segments.iter().find_map(|(name, segment)| {
-                let slot = segment.find_discarded_slot(id)?;
-                let proof = segment.read_payload(slot, 0..name.proof_length).ok();
-                proof.filter(|proof| header.open_proof(&parameters, proof).is_ok())
-            })
-        };
-        run_blocking(read).await
-    }
-
-    /// Returns whether the proof of a submission is stored, by itself or in its body.
-    pub fn has_proof(&self, round: u64, id: SubmissionId) -> bool {
-        let segments = self.segments.lock();
-        (segments.iter())
-            .filter(|(name, segment)| name.round == round && segment.find_slot(id).is_some())
-            .any(|(&name, _)| !self.unreadable_bodies.lock().contains_key(&(name, id)))
-    }
-
-    /// Returns whether the bodies of `round` are still stored.
-    pub fn has_bodies(&self, round: u64) -> bool {
-        (self.segments.lock().keys()).any(|name| name.round == round && name.has_masked_updates())
-    }
-
-    /// Checks the proofs of `round` against their headers, once, if an earlier process has stored any.
-    pub async fn discard_corrupt_proofs(self: &Arc<Self>, round: u64, parameters: Parameters) {
-        if !self.unverified_rounds.lock().contains(&round) {
-            return;
-        }
-        let (store, proof_length) = (self.clone(), Body::get_proof_end(&parameters));
-        let discard = move || {
-            let _turn = store.copy_lock.lock();
-            let mut segments = store.segments.lock().clone();
-            segments.retain(|name, _| (name.round, name.proof_length) == (round, proof_length));
-            let counts = segments.iter().map(|(name, segment)| {
-                let check_proof = |slot| -> io::Result<bool> {
-                    let proof = segment.read_payload(slot, 0..proof_length)?;
-                    let header = segment.read_header(slot)?;
-                    Ok(header.is_some_and(|it| it.open_proof(&parameters, &proof).is_ok()))
-                };
-                // A read error may be transient, and a discarded body is deleted without a copy of its proof.
-                let has_bodies = name.payload_length > proof_length;
-                segment.retain_records(|slot| check_proof(slot).unwrap_or(has_bodies))
-            });
-            counts.sum::<usize>()
-        };
-        let corrupt_count = run_blocking(discard).await;
-        self.unverified_rounds.lock().remove(&round);
-        if corrupt_count > 0 {
-            let message = format!("{corrupt_count} stored proofs of round {round} are corrupt");
-            self.resources.observer.raise_alarm("corrupt_body", message);
-        }
-    }
-
-    /// Makes `proofs` durable. The caller has checked each against its header, and all are of one round.
-    /// It fails after those that leave the reserved space free.
-    pub async fn store_proofs(
-        self: &Arc<Self>,
-        mut proofs: Vec<(Header, Bytes)>,
-    ) -> Result<(), Status> {
-        let store = self.clone();
-        let append = move || {
-            let (proof_count, capacity) = (proofs.len(), store.count_fitting_proofs(&proofs)?);
-            proofs.truncate(capacity);
-            store
-                .append_proofs(proofs)
-                .map(|()| proof_count <= capacity)
-        };
-        let is_complete = (run_blocking(append).await)
-            .map_err(|error| self.resources.report_disk_error(&error))?;
-        is_complete.then_some(()).ok_or_else(|| {
-            Status::unavailable("further proofs would take the space that is reserved for the log")
-        })
-    }
-
-    /// Returns how many proofs as long as `proofs` fit beside the reserved space.
-    fn count_fitting_proofs(&self, proofs: &[(Header, Bytes)]) -> io::Result<usize> {
-        let payload_length = proofs.first().map_or(0, |(_, proof)| proof.len());
-        let record_length = Layout { payload_length }.get_record_length() as u64;
-        let disk = rustix::fs::statvfs(&self.directory)?;
-        let reserved_bytes = self.resources.observer.get_reserved_bytes();
-        let free_bytes = (disk.f_bavail * disk.f_frsize).saturating_sub(reserved_bytes);
-        Ok((free_bytes / record_length) as usize)
-    }
-
-    /// Deletes the masked updates of the certified rounds, and their proofs unless the round is in
-    /// `proof_rounds`. Retained proofs stay readable throughout. A later call repeats what has failed.
-    pub async fn delete_ended(self: &Arc<Self>, certified_count: u64, proof_rounds: &[u64]) {
-        {
-            let mut current = self.current.lock().await;
-            self.certified_count.fetch_max(certified_count, SeqCst);
-            current.take_if(|bodies| bodies.context.round <= certified_count);
-        }
-        let is_obsolete = |name: &SegmentName| {
-            name.round <= certified_count
-                && (name.has_masked_updates() || !proof_rounds.contains(&name.round))
-        };
-        let obsolete = Vec::from_iter(self.segments.lock().keys().copied().filter(is_obsolete));
-        let undeleted = self.undeleted.lock().clone();
-        for name in undeleted {
-            let store = self.clone();
-            run_blocking(move || store.delete_file(name)).await;
-        }
-        for name in obsolete {
-            let (store, retains_proofs) = (self.clone(), proof_rounds.contains(&name.round));
-            let delete = move || store.delete_segment(name, retains_proofs);
-            if let Err(error) = run_blocking(delete).await {
-                self.resources.report_disk_error(&error);
-            }
-            self.pool.clear();
-        }
-    }
-
-    fn delete_segment(&self, name: SegmentName, retains_proofs: bool) -> io::Result<()> {
-        let Some(segment) = self.segments.lock().get(&name).cloned() else {
-            return Ok(());
-        };
-        if retains_proofs {
-            // The disk is fullest now, and the copy needs space. Not every file system can free a range.
-            _ = segment.erase_payloads(name.proof_length);
-            if self.is_disk_failing() || !self.copy_proofs(name, &segment)? {
-                return Ok(());
+    /// Does the same as [`Self::free_ended`], and deletes the files that `retention` gives up. A later call repeats what
+    /// has failed.
+    pub async fn delete_ended(&self, task: TaskId, retention: &Retention) {
+        self.free_ended(task, retention);
+        let (proofs, rounds) = self.update_task(task, |it| (it.proofs.clone(), it.rounds.clone()));
+        // The leader has said that these rounds retain no proofs, and two coordinators say that they do.
+        for (number, bodies) in rounds.range(..=retention.certified_count) {
+            let (records, proof_end) = (
+                bodies.list_records(),
+                Body::get_proof_end(&bodies.context.parameters),
+            );
+            let stored = records
+                .clone()
+                .into_iter()
+                .filter(|record| record.is_stored());
+            let unsaved = stored
+                .filter_map(move |it| Some((it.header.clone(), it.read_range(0..proof_end)?)));
+            if proofs
+                .store_proofs(run_blocking(|| unsaved.collect()).await)
+                .await
+                .is_ok()
+            {
+                self.update_task(task, |task| task.rounds.remove(number));
+                records.iter().for_each(|record| record.discard());
             }
         }
-        (self.unreadable_bodies.lock()).retain(|(other, _), _| *other != name);
-        let turn = self.proof_lock.lock();
-        self.segments.lock().remove(&name);
-        drop(turn);
-        self.delete_file(name);
-        Ok(())
+        proofs.delete_ended(retention.clone()).await;
     }
 
-    /// Deletes the file of a segment, unless that is in use again. A failure does not keep bodies from the node.
-    fn delete_file(&self, name: SegmentName) {
-        let _turn = self.proof_lock.lock();
-        self.undeleted.lock().remove(&name);
-        let is_in_use = self.segments.lock().contains_key(&name);
-        let path = self.directory.join(name.to_file_name());
-        if !is_in_use
-            && let Err(error) = fs::remove_file(&path)
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            self.undeleted.lock().insert(name);
-            let message = format!("cannot delete {}: {error}", path.display());
-            self.resources.observer.raise_alarm("disk_error", message);
+    /// Sets the limit of the bodies' memory.
+    pub fn set_memory_limit(&self, limit_bytes: usize) {
+        self.resources.pool.set_limit(limit_bytes);
+        if self.evictor.is_near_limit() {
+            self.evictor.pressure.notify_one();
         }
     }
 
-    /// Returns whether a write or a read has failed recently, or a write hangs, so that new bodies should go to other nodes.
-    pub fn is_disk_failing(&self) -> bool {
-        (self.resources.failed_at.lock()).is_some_and(|time| time.elapsed() < DISK_ERROR_WINDOW)
-            || self.is_disk_hung()
+    /// Frees spare memory or maps some more, so that bodies of `total_bytes` cause no page faults. Returns whether a
+    /// further call would map more. It blocks for a few milliseconds.
+    pub fn resize_spare_memory(&self, total_bytes: usize) -> bool {
+        self.resources.pool.resize_spare(total_bytes)
     }
 
-    /// Returns whether the disk has been stalled for so long that the node cannot store bodies.
+    /// Returns the memory in use, and the totals since the start.
+    pub fn get_usage(&self) -> StoreUsage {
+        let [used_bytes, spare_bytes, limit_bytes] = self.resources.pool.get_usage();
+        StoreUsage {
+            used_bytes,
+            spare_bytes,
+            limit_bytes,
+            spilled_bytes: self.evictor.spilled_bytes.load(Relaxed),
+            dropped_count: self.evictor.dropped_count.load(Relaxed),
+            synced_bytes: self.resources.synced_bytes.load(Relaxed),
+        }
+    }
+
+    /// Returns whether the bodies' memory is near its limit, so that it matters which bodies are settled.
+    pub fn is_spilling(&self) -> bool {
+        self.evictor.is_near_limit()
+    }
+
+    /// Returns whether bodies that are still needed fill the memory, and spills fail or hang.
+    pub fn is_full(&self) -> bool {
+        self.evictor.is_full()
+    }
+
+    /// Returns whether a write of a spill or of proofs hangs.
     pub fn is_disk_hung(&self) -> bool {
-        self.is_stalled_for(DISK_HANG_TIMEOUT)
+        self.evictor.health.is_hung()
+            || self
+                .tasks
+                .lock()
+                .values()
+                .any(|it| it.proofs.health.is_hung())
     }
 
-    /// Returns whether writes are waiting and none completes.
-    pub fn is_disk_stalled(&self) -> bool {
-        self.is_stalled_for(DISK_STALL_TIMEOUT)
+    /// Returns the longest wait of a transfer for a spill or for the sync of its proof, since the previous call.
+    pub fn take_write_time(&self) -> Duration {
+        std::mem::take(&mut self.resources.longest_wait.lock())
     }
 
-    fn is_stalled_for(&self, duration: std::time::Duration) -> bool {
-        self.resources.disk.get_stall_time() > duration
-    }
-
-    /// Returns the longest duration of a write or a commit since the previous call.
-    pub fn take_write_time(&self) -> std::time::Duration {
-        self.resources.disk.take_write_time()
-    }
-
-    /// Returns the bytes of bodies that are currently written per second.
+    /// Returns the bytes of bodies that are currently received per second.
     pub fn get_write_rate(&self) -> u32 {
-        (self.resources.add_written_bytes(0) / RATE_TIME_CONSTANT.as_secs_f64()) as u32
+        self.resources.update_write_rate(0) as u32
     }
 
-    /// Returns whether transfers wait for memory.
+    /// Returns whether transfers wait for working memory.
     pub fn is_memory_exhausted(&self) -> bool {
-        self.resources.budget.is_exhausted()
+        self.budget.is_exhausted()
     }
 
-    /// Returns whether every proof of `bodies` has a copy that matches its header. Any other is read again after
-    /// each round, until a peer's copy has arrived or its round expires.
-    fn copy_proofs(&self, name: SegmentName, bodies: &Segment) -> io::Result<bool> {
-        let _turn = self.copy_lock.lock();
-        let copies_name = SegmentName {
-            payload_length: name.proof_length,
-            ..name
+    fn update_task<T>(&self, task: TaskId, update: impl FnOnce(&mut TaskBodies) -> T) -> T {
+        let create_task = || {
+            let directory = self.root.directory.join(task.to_string());
+            TaskBodies::new(ProofStore::new(directory, &self.resources))
         };
-        let (mut slots, mut is_complete) = (bodies.list_all_slots(), true);
-        if let Some(copies) = self.segments.lock().get(&copies_name) {
-            slots.retain(|&(id, _)| copies.find_slot(id).is_none());
-        }
-        let certified_count = self.certified_count.load(SeqCst);
-        let read_proof = |id, slot| {
-            let proof = bodies.read_payload(slot, 0..name.proof_length)?;
-            let header = bodies.read_header(slot)?;
-            let header = header.filter(|it| it.compute_id() == id && it.matches_proof(&proof));
-            header.zip(Some(proof)).ok_or_else(|| {
-                io::Error::other(format!(
-                    "the proof of bank {} does not match its header",
-                    id.bank
-                ))
-            })
-        };
-        for batch in slots.chunks(MAX_PROOF_BATCH_BYTES.div_ceil(name.proof_length)) {
-            let (mut proofs, mut last_error) = (Vec::new(), None);
-            for &(id, slot) in batch {
-                // The read of a bad sector can take seconds, so it is repeated only once per round.
-                if self.unreadable_bodies.lock().get(&(name, id)) == Some(&certified_count) {
-                    is_complete = false;
-                    continue;
-                }
-                match read_proof(id, slot) {
-                    Ok(proof) => proofs.push(proof),
-                    Err(error) => {
-                        (self.unreadable_bodies.lock()).insert((name, id), certified_count);
-                        (is_complete, last_error) = (false, Some(error));
-                    }
-                }
-            }
-            // New bodies go to another file, so the disk does not count as failing.
-            if let Some(error) = last_error {
-                let message = format!("cannot read {}: {error}", bodies.path.display());
-                self.resources.observer.raise_alarm("disk_error", message);
-            }
-            self.append_proofs(proofs)?;
-        }
-        Ok(is_complete)
-    }
-
-    /// Adds those of `proofs` that the segment of their round lacks.
-    fn append_proofs(&self, mut proofs: Vec<(Header, Bytes)>) -> io::Result<()> {
-        let Some((header, proof)) = proofs.first() else {
-            return Ok(());
-        };
-        let _turn = self.proof_lock.lock();
-        let segment = self.open_segment(SegmentName {
-            round: header.round,
-            proof_length: proof.len(),
-            payload_length: proof.len(),
-        })?;
-        proofs.retain(|(header, _)| segment.find_slot(header.compute_id()).is_none());
-        let create_commit = |(header, payload_start)| Commit {
-            header,
-            payload_start,
-            slot: segment.allocate_slot(),
-            failed_sync_count: segment.count_failed_syncs(),
-        };
-        segment.append_or_truncate(|| {
-            let commits = Vec::from_iter(proofs.into_iter().map(create_commit));
-            segment.commit_records(&commits).map(drop)
-        })
-    }
-
-    fn open_segment(&self, name: SegmentName) -> io::Result<Arc<Segment>> {
-        if let Some(segment) = self.segments.lock().get(&name) {
-            return Ok(segment.clone());
-        }
-        let (path, observer) = (
-            self.directory.join(name.to_file_name()),
-            &self.resources.observer,
-        );
-        let segment = Arc::new(Segment::open(
-            &path,
-            name.payload_length,
-            self.pool.clone(),
-            observer.clone(),
-        )?);
-        Ok(self.segments.lock().entry(name).or_insert(segment).clone())
-    }
-}
-
-impl SegmentName {
-    pub fn parse(file_name: &str) -> Option<Self> {
-        let mut fields = file_name.split_once('.')?.0.split('-');
-        Some(Self {
-            round: fields.next()?.parse().ok()?,
-            proof_length: fields.next()?.parse().ok()?,
-            payload_length: fields.next()?.parse().ok()?,
-        })
-    }
-
-    fn has_masked_updates(self) -> bool {
-        self.payload_length > self.proof_length
-    }
-
-    fn to_file_name(self) -> String {
-        let kind = if self.has_masked_updates() {
-            "bodies"
-        } else {
-            "proofs"
-        };
-        format!(
-            "{}-{}-{}.{kind}",
-            self.round, self.proof_length, self.payload_length
-        )
+        update(self.tasks.lock().entry(task).or_insert_with(create_task))
     }
 }

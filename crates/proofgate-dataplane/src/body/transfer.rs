@@ -12,7 +12,7 @@ use proofgate_proto::upload::{Credit, Upload, UploadStatus};
 use proofgate_transport::{ChunkReader, Endpoint, InterimSender, UnreadLimit};
 use tokio::time::Instant;
 
-use super::partial::Entry;
+use super::entry::Entry;
 
 /// The prefixes of a sender's chunks may add one byte to this many of the body.
 const FRAMING_RATIO: usize = 16;
@@ -48,12 +48,6 @@ impl State {
         self.is_header_logged
             && self.waiting_partners.is_empty()
             && (self.entry.as_ref()).is_some_and(|entry| !entry.is_disrupted.load(Relaxed))
-    }
-
-    fn publish_received_bytes(&self) {
-        if let Some(entry) = &self.entry {
-            entry.held_bytes.store(self.received_bytes, Relaxed);
-        }
     }
 
     fn get_idle_ms(&self) -> u32 {
@@ -138,7 +132,7 @@ impl Transfer {
         }
     }
 
-    /// Tells the sender that all `length` bytes are durable, so that a later result is no lag of the copy.
+    /// Tells the sender that all `length` bytes are stored, so that a later result is no lag of the copy.
     pub fn mark_stored(&self, length: u64) {
         if let Some(credit) = &mut self.state.lock().credit {
             credit.written_bytes = length;
@@ -185,7 +179,6 @@ impl Transfer {
         state.received_bytes =
             (state.received_bytes).max(credit.written_bytes.max(credit.start_offset));
         state.credit = Some(credit);
-        state.publish_received_bytes();
     }
 
     pub(super) fn begin_read(&self) {
@@ -197,6 +190,5 @@ impl Transfer {
         state.reading_time += state.get_unsampled_wait(Instant::now());
         state.reading_since = None;
         state.received_bytes += byte_count as u64;
-        state.publish_received_bytes();
     }
 }

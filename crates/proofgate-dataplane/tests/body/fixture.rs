@@ -12,7 +12,9 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::{BankId, Digest, Principal, Role, Submission, SubmissionId};
+use proofgate_core::{
+    BankId, Digest, Principal, Role, Submission, SubmissionId, TaskId, retention::Retention,
+};
 use proofgate_dataplane::body::*;
 use proofgate_proof::{Parameters, ProvenUpdate, RoundContext, SecretKey, prove};
 use proofgate_proto::upload::{STATUS_INTERVAL, Upload, UploadStatus};
@@ -24,13 +26,15 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-/// A body of this dimension has several blocks, and is written with direct I/O.
+/// A body of this dimension has several blocks.
 pub const LARGE_DIMENSION: usize = 400_000;
 pub const AMPLE_MEMORY_BYTES: usize = 64 << 20;
+pub const TASK: TaskId = TaskId([1; 32]);
 const BANK: Principal = Principal::new(Role::Bank, 1);
 
 pub struct Fixture {
     pub context: Arc<RoundContext>,
+    pub retains_proofs: bool,
     directory: TempDir,
     authority: Authority,
     bank: Identity,
@@ -41,7 +45,10 @@ pub struct Fixture {
 #[derive(Default)]
 pub struct Faults {
     pub reserved_bytes: std::sync::atomic::AtomicU64,
-    pub is_sync_failing: AtomicBool,
+    /// The step that fails.
+    pub failing_step: Mutex<&'static str>,
+    /// Spills hang while this is locked.
+    pub spill_lock: tokio::sync::Mutex<()>,
     /// This many of the next reads fail.
     pub read_error_count: std::sync::atomic::AtomicU64,
     pub alarms: Mutex<Vec<&'static str>>,
@@ -84,7 +91,7 @@ impl Fixture {
         let authority = Authority::create(&directory.path().join("ca")).unwrap();
         let bank = issue_identity(&authority, &directory, BANK);
         let context = RoundContext {
-            cluster_id: [1; 32],
+            cluster_id: TASK.0,
             round: 1,
             model_hash: [2; 32],
             parameters: Parameters::new(dimension, 1_000, 1_000_000, 100, 1).unwrap(),
@@ -92,6 +99,7 @@ impl Fixture {
         };
         Self {
             context: Arc::new(context),
+            retains_proofs: false,
             client: Client::new(&bank, None),
             directory,
             authority,
@@ -127,16 +135,15 @@ impl Fixture {
         )
     }
 
-    pub async fn open_store(
+    pub fn open_store(
         &self,
         directory: &std::path::Path,
         memory_bytes: usize,
         faults: &Arc<Faults>,
     ) -> (Arc<BodyStore>, Arc<RoundBodies>) {
-        let store = BodyStore::open(directory, memory_bytes, faults.clone()).unwrap();
-        let bodies = store
-            .open_round(self.context.clone(), Digest::default)
-            .await;
+        let store = BodyStore::open(directory, TASK, memory_bytes, faults.clone()).unwrap();
+        store.set_memory_limit(AMPLE_MEMORY_BYTES);
+        let bodies = store.open_round(self.context.clone(), Digest::default(), self.retains_proofs);
         (store, bodies.unwrap())
     }
 
@@ -150,7 +157,8 @@ impl Fixture {
             .path()
             .join(format!("bodies-{}", principal.id));
         let faults = Arc::default();
-        let (store, bodies) = self.open_store(&directory, memory_bytes, &faults).await;
+        let (store, bodies) = self.open_store(&directory, memory_bytes, &faults);
+        let spill = store.spill_bodies();
         let address = listener.local_addr().unwrap().to_string();
         let node = Arc::new(Node {
             endpoint: Endpoint { principal, address },
@@ -173,7 +181,9 @@ impl Fixture {
             BankLimits::default(),
             Arc::new(|_, _| Ok(())),
         );
-        self.servers.lock().spawn(server);
+        self.servers.lock().spawn(async {
+            tokio::join!(server, spill);
+        });
         node
     }
 
@@ -247,6 +257,11 @@ fn issue_identity(authority: &Authority, directory: &TempDir, principal: Princip
 }
 
 impl Node {
+    pub fn list_files(&self) -> Vec<PathBuf> {
+        let entries = std::fs::read_dir(&self.directory).unwrap();
+        Vec::from_iter(entries.map(|entry| entry.unwrap().path()))
+    }
+
     pub fn has_two_blocks(&self) -> bool {
         (self.record.lock().as_ref())
             .is_some_and(|record| record.count_written_bytes() > BLOCK_BYTES)
@@ -283,7 +298,7 @@ async fn handle_upload(
             targets: (node.partner.iter().filter(|_| origin == Origin::Bank))
                 .cloned()
                 .collect(),
-            open_reader: || RecordReader::new(&node.bodies, &record),
+            open_reader: || record.clone(),
         };
         let store = async {
             match receiver.receive(&mut chunks, &transfer).await {
@@ -322,9 +337,10 @@ impl StoreObserver for Faults {
             self.read_error_count
                 .fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1))
         };
-        match (step == "body_sync" && self.is_sync_failing.load(SeqCst))
-            || (step == "body_read_error" && take_error().is_ok())
-        {
+        if step == "spill_write" {
+            drop(self.spill_lock.blocking_lock());
+        }
+        match step == *self.failing_step.lock() || (step == "spill_read" && take_error().is_ok()) {
             true => Err(io::Error::other("injected")),
             false => Ok(()),
         }
@@ -383,6 +399,13 @@ impl BodyReader for GatedBody {
 
 pub fn get_id(submission: &Submission) -> SubmissionId {
     submission.header.statement.compute_id()
+}
+
+pub fn create_retention(certified_count: u64, proof_rounds: &[u64]) -> Retention {
+    Retention {
+        certified_count,
+        proof_rounds: proof_rounds.to_vec(),
+    }
 }
 
 pub fn flip_bit(body: &Bytes, offset: usize) -> Bytes {

@@ -1,7 +1,8 @@
 //! Bodies that move between real servers and stores.
 
+mod eviction;
 mod fixture;
-mod reserve;
+mod proofs;
 mod slow_senders;
 mod store;
 mod tasks;

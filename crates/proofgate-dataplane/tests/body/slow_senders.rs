@@ -38,8 +38,8 @@ async fn trickling_bank_gives_up_its_memory_at_its_node_and_at_the_partner() {
         completed.unwrap();
     };
     tokio::join!(
-        run_case([1 << 20, AMPLE_MEMORY_BYTES]),
-        run_case([AMPLE_MEMORY_BYTES, 1 << 20])
+        run_case([768 << 10, AMPLE_MEMORY_BYTES]),
+        run_case([AMPLE_MEMORY_BYTES, 768 << 10])
     );
 }
 

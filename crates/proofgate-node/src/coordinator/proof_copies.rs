@@ -15,7 +15,7 @@ use proofgate_core::{
     Announcement, Endorsed, Header, Participants, Principal,
     state::{ClusterState, Phase},
 };
-use proofgate_dataplane::body::BodyStore;
+use proofgate_dataplane::body::ProofStore;
 use proofgate_proof::Parameters;
 use proofgate_proto::{bank::ReadProof, get_endpoint};
 use proofgate_transport::{Code, Endpoint, Status};
@@ -42,7 +42,7 @@ pub(super) struct ProofCopier {
     applied: Arc<AppliedState>,
     leader_connection: Arc<LeaderConnection>,
     blobs: Arc<BlobStore>,
-    store: Arc<BodyStore>,
+    store: Arc<ProofStore>,
     /// The ended rounds whose proofs are all here. The lock allows one pass at a time.
     complete_rounds: tokio::sync::Mutex<BTreeSet<u64>>,
 }
@@ -82,7 +82,7 @@ impl ProofCopier {
         applied: &Arc<AppliedState>,
         leader_connection: &Arc<LeaderConnection>,
         blobs: &Arc<BlobStore>,
-        store: &Arc<BodyStore>,
+        store: &Arc<ProofStore>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node: node.clone(),
@@ -126,10 +126,8 @@ impl ProofCopier {
                 continue;
             }
             let has_ended = self.applied.read().get_certificate(round).is_some();
-            // A proof within a body may yet turn out to be unreadable.
-            let has_bodies = self.store.has_bodies(round);
             match self.copy_round(announcement, &failed_sources).await? {
-                true if has_ended && !has_bodies => _ = complete.insert(round),
+                true if has_ended => _ = complete.insert(round),
                 // The search for lost proofs takes a tenth of the time at most.
                 false if has_ended => {
                     let pause = RETRY_INTERVAL.max(10 * start.elapsed());
@@ -158,7 +156,7 @@ impl ProofCopier {
             return Ok(true);
         }
         if self.store.is_disk_failing() {
-            return Err(to_retry("the disk of the body store is failing"));
+            return Err(to_retry("the disk of the retained proofs is failing"));
         }
         let sources = &self.list_sources();
         let reads = stream::iter(missing).map(|(header, holders)| async move {

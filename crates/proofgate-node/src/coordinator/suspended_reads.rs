@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use proofgate_core::{Certificate, Endorsed};
-use proofgate_dataplane::body::BodyStore;
+use proofgate_dataplane::body::ProofStore;
 use proofgate_proto::{
     bank::{AwaitCertificate, ListCertificates, ReadProof, RoundEnd},
     blob::ReadBlob,
@@ -33,7 +33,7 @@ struct SuspendedReads {
     node: Arc<Node>,
     applied: Arc<AppliedState>,
     files: Arc<BlobFiles>,
-    bodies: Arc<BodyStore>,
+    proofs: Arc<ProofStore>,
     proof_readers: Arc<Semaphore>,
 }
 
@@ -43,10 +43,10 @@ pub(super) async fn open_suspended_tasks(
     applied: &Arc<AppliedState>,
     signers: &TaskSigners,
 ) -> anyhow::Result<TaskRouters> {
-    let (routers, stores) = (TaskRouters::default(), open_stored_bodies(node)?);
+    let (routers, store) = (TaskRouters::default(), open_stored_bodies(node)?);
     let add_task = async |node: &Arc<Node>, applied: &Arc<AppliedState>| {
-        let bodies = stores.open_store(node.consortium.get_task_id()).await?;
-        let router = SuspendedReads::open(node, applied, bodies)?.add_routes(Router::new());
+        let proofs = store.open_proofs(node.consortium.get_task_id());
+        let router = SuspendedReads::open(node, applied, proofs)?.add_routes(Router::new());
         let guard = AccessGuard {
             applied: applied.clone(),
             committees: node.consortium.to_chain()?,
@@ -85,7 +85,7 @@ impl SuspendedReads {
     fn open(
         node: &Arc<Node>,
         applied: &Arc<AppliedState>,
-        bodies: Arc<BodyStore>,
+        proofs: Arc<ProofStore>,
     ) -> anyhow::Result<Arc<Self>> {
         let monitor = node.monitor.clone();
         let raise_alarm = move |message| monitor.raise_alarm("corrupt_blob", message);
@@ -93,7 +93,7 @@ impl SuspendedReads {
             node: node.clone(),
             applied: applied.clone(),
             files: BlobFiles::open(&node.config.data_directory, raise_alarm)?,
-            bodies,
+            proofs,
             proof_readers: Semaphore::new(MAX_PROOF_READERS).into(),
         }))
     }
@@ -173,13 +173,13 @@ impl SuspendedReads {
         ReadProof { round, submission }: ReadProof,
     ) -> Result<Bytes, Status> {
         self.applied.check_task(round.task)?;
-        let (permit, bodies) = (
+        let (permit, proofs) = (
             self.proof_readers.clone().acquire_owned().await,
-            self.bodies.clone(),
+            self.proofs.clone(),
         );
         let read = run_blocking(move || {
             let _permit = permit;
-            bodies.read_proof(round.number, submission)
+            proofs.read_proof(round.number, submission)
         });
         (read.await.map_err(to_retry)?).ok_or_else(|| self.describe_suspension())
     }

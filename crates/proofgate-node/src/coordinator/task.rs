@@ -180,7 +180,7 @@ impl SharedComponents {
             &replica.applied,
             &self.leader_connection,
         );
-        let store = self.ingest.open_store(id).await?;
+        let store = self.ingest.store.open_proofs(id);
         let finalizer = create_finalizer(node, replica, leader_connection, signer)?;
         let blobs = &finalizer.components.blobs;
         let key_holder = KeyHolder::new(node.clone(), applied.clone(), signer.clone());

@@ -1,4 +1,4 @@
-//! Keeps bodies out of the space that a coordinator's log and results need.
+//! Keeps spilled bodies and retained proofs out of the space that a coordinator's log and results need.
 
 use std::{
     convert::Infallible,
@@ -22,7 +22,7 @@ use crate::{
     node::run_blocking,
 };
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The ticks of a round, and the zeros with which the log grows.
 const BASE_RESERVE_BYTES: u64 = 512 << 10;
 /// The log entries of one submission, and their share of a snapshot.
@@ -76,7 +76,7 @@ impl DiskSpace {
         let is_full = free_bytes < reserved_bytes + body_bytes || failpoint::trigger("disk_space");
         if !self.is_full.swap(is_full, Relaxed) && is_full {
             let message = format!(
-                "this node takes no bodies: {free_bytes} bytes are free, a body has {body_bytes}, and {reserved_bytes} are reserved for the log and the results"
+                "this node can neither spill bodies nor retain proofs: {free_bytes} bytes are free, a body has {body_bytes}, and {reserved_bytes} are reserved for the log and the results"
             );
             self.monitor.raise_alarm("disk_error", message);
         }
@@ -107,11 +107,21 @@ impl Ingest {
         }
     }
 
+    /// Returns whether the disk keeps this node from taking bodies.
+    pub(super) fn is_disk_failing(&self) -> bool {
+        let rounds = &self.leader_connection.get_state().rounds;
+        let mut retaining = rounds.iter().filter(|(_, round)| round.retains_proofs);
+        self.store.is_full()
+            || retaining.any(|(&task, _)| {
+                self.disk_space.is_full() || self.store.open_proofs(task).is_disk_failing()
+            })
+    }
+
     async fn report_hung_writes(&self) -> Infallible {
         loop {
             sleep(COMMIT_TIMEOUT).await;
             if self.store.is_disk_hung() {
-                let message = "this node takes no bodies: a write to the body store hangs";
+                let message = "a write of a spilled body or of retained proofs hangs";
                 self.node.monitor.raise_alarm("disk_error", message.into());
             }
         }

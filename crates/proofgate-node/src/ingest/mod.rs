@@ -4,9 +4,11 @@
 mod admission;
 mod bank_polls;
 mod batches;
+mod body_memory;
 mod disk_space;
 mod header_entry;
 mod heartbeat_limit;
+mod held_bodies;
 mod last_bytes;
 mod link_test;
 mod partial_sum;
@@ -29,8 +31,8 @@ use std::{
 };
 
 use anyhow::Context;
-use proofgate_core::{Role, RoundId, TaskId, flow::PARTNER_DELAY_WINDOW};
-use proofgate_dataplane::body::{BodyStore, RoundBodies, TaskStores};
+use proofgate_core::{Role, RoundId, TaskId};
+use proofgate_dataplane::body::{BodyStore, RoundBodies};
 use proofgate_proto::{MIB, bank::ReadProof};
 use proofgate_transport::{Router, Status, TaskRouters};
 use tokio::{sync::Semaphore, time::Instant};
@@ -60,7 +62,6 @@ use crate::{
     leader_connection::LeaderConnection,
     node::{Node, Tasks},
     raft::Replica,
-    recent_event::RecentEvent,
     rpc::IngestLoad,
     scheduling_probe::BankRuntimeProbes,
 };
@@ -102,24 +103,26 @@ fn open_body_store(node: &Node, disk_space: Arc<DiskSpace>) -> anyhow::Result<Ar
     let memory_bytes = node.config.upload_memory_mib as usize * MIB;
     let open = || {
         prepare_directory(&node.config.data_directory)?;
-        BodyStore::open(&directory, memory_bytes, disk_space.clone())
+        BodyStore::open(
+            &directory,
+            node.consortium.get_default_task(),
+            memory_bytes,
+            disk_space.clone(),
+        )
     };
     retry_while_full(open).with_context(|| format!("cannot open {}", directory.display()))
 }
 
 /// Opens the bodies and proofs of a node that takes no uploads.
-pub(crate) fn open_stored_bodies(node: &Node) -> anyhow::Result<Arc<TaskStores>> {
-    let store = open_body_store(node, DiskSpace::new(node.monitor.clone()))?;
-    Ok(TaskStores::open(store, node.consortium.get_default_task())?)
+pub(crate) fn open_stored_bodies(node: &Node) -> anyhow::Result<Arc<BodyStore>> {
+    open_body_store(node, DiskSpace::new(node.monitor.clone()))
 }
 
 pub(crate) struct Ingest {
     node: Arc<Node>,
     leader_connection: Arc<LeaderConnection>,
     address: Option<String>,
-    /// The store of the default task. Its memory and its disk are those of all tasks.
-    store: Arc<BodyStore>,
-    stores: Arc<TaskStores>,
+    pub store: Arc<BodyStore>,
     /// The log of a coordinator. A dedicated node asks the leader instead.
     replica: OnceLock<Arc<Replica>>,
     pub claim_client: Arc<ClaimClient>,
@@ -133,7 +136,6 @@ pub(crate) struct Ingest {
     pub bank_polls: BankPolls,
     unreachable_nodes: UnreachableNodes,
     partners: PartnerLinks,
-    disk_stall: RecentEvent,
     disk_space: Arc<DiskSpace>,
     readers: Arc<Semaphore>,
 }
@@ -152,7 +154,6 @@ impl Ingest {
             node: node.clone(),
             leader_connection: leader_connection.clone(),
             address,
-            stores: TaskStores::open(store.clone(), node.consortium.get_default_task())?,
             store,
             replica: OnceLock::new(),
             claim_client: ClaimClient::new(node, leader_connection),
@@ -166,10 +167,13 @@ impl Ingest {
             bank_polls: BankPolls::default(),
             unreachable_nodes: UnreachableNodes::default(),
             partners: PartnerLinks::new(node),
-            disk_stall: RecentEvent::default(),
             disk_space,
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
         });
+        tasks.spawn(ingest.store.spill_bodies());
+        tasks.spawn(ingest.clone().manage_body_memory());
+        tasks.spawn(ingest.clone().track_held_bodies());
+        tasks.spawn(ingest.clone().free_ended_rounds());
         tasks.spawn(ingest.clone().delete_ended_rounds());
         tasks.spawn(ingest.clone().control_admission());
         tasks.spawn(ingest.clone().test_links());
@@ -182,6 +186,7 @@ impl Ingest {
             .route_upload(self, upload::handle_upload)
             .route(self, reads::handle_read_body)
             .route(self, reads::handle_fetch)
+            .route(self, held_bodies::handle_list)
             .route(self, proof_queue::handle_take)
     }
 
@@ -195,11 +200,6 @@ impl Ingest {
             }
             reads::handle_read_proof(ingest, peer, request).await
         })
-    }
-
-    /// Returns the store of the bodies and proofs of `task`.
-    pub async fn open_store(&self, task: TaskId) -> Result<Arc<BodyStore>, Status> {
-        self.stores.open_store(task).await
     }
 
     /// Has a coordinator's ingest role read and write the log through `replica`. Call it before serving.
@@ -230,10 +230,8 @@ impl Ingest {
                 || self.store.is_memory_exhausted(),
             copy_delays,
             write_rate: self.store.get_write_rate(),
-            is_disk_slow: self.store.is_disk_stalled()
-                || self.disk_stall.is_within(PARTNER_DELAY_WINDOW)
-                || (self.replica.get()).is_some_and(|replica| replica.is_disk_slow()),
-            is_disk_failing: self.store.is_disk_failing() || self.disk_space.is_full(),
+            is_disk_slow: (self.replica.get()).is_some_and(|replica| replica.is_disk_slow()),
+            is_disk_failing: self.is_disk_failing(),
         }
     }
 
@@ -248,8 +246,19 @@ impl Ingest {
 
     async fn open_round(&self, round: RoundId) -> Result<Arc<RoundBodies>, Status> {
         let round = self.leader_connection.get_round(round).await?;
-        let store = self.stores.open_store(round.get_id().task).await?;
-        store.open_round(round.context, || round.digest).await
+        (self.store).open_round(round.context, round.digest, round.retains_proofs)
+    }
+
+    /// Unlike [`Self::delete_ended_rounds`], this goes on while the disk hangs.
+    async fn free_ended_rounds(self: Arc<Self>) -> Infallible {
+        let mut receiver = self.leader_connection.subscribe_to_retention();
+        loop {
+            (receiver.changed().await).expect("the connection holds the sender");
+            for (task, retention) in receiver.borrow_and_update().clone() {
+                (self.proofs).forget_ended(task.to_round(retention.certified_count));
+                self.store.free_ended(task, &retention);
+            }
+        }
     }
 
     async fn delete_ended_rounds(self: Arc<Self>) -> Infallible {
@@ -258,10 +267,7 @@ impl Ingest {
             (receiver.changed().await).expect("the connection holds the sender");
             let retentions = receiver.borrow_and_update().clone();
             for (task, retention) in retentions {
-                (self.proofs).forget_ended(task.to_round(retention.certified_count));
-                if let Some(store) = self.stores.find_store(task) {
-                    (store.delete_ended(retention.certified_count, &retention.proof_rounds)).await;
-                }
+                self.store.delete_ended(task, &retention).await;
             }
         }
     }

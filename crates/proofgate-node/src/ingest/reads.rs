@@ -64,7 +64,7 @@ pub(super) async fn handle_read_proof(
     _: Peer,
     ReadProof { round, submission }: ReadProof,
 ) -> Result<Bytes, Status> {
-    let store = ingest.stores.find_store(round.task);
+    let store = ingest.store.find_proofs(round.task);
     let proof = ingest
         .read_bodies(move || store.map_or(Ok(None), |it| it.read_proof(round.number, submission)))
         .await

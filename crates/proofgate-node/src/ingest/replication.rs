@@ -17,8 +17,8 @@ use proofgate_core::{
     state::BodyReport,
 };
 use proofgate_dataplane::body::{
-    BLOCK_BYTES, BodyReader, Record, RecordReader, RoundBodies, SLOW_SENDER_MESSAGE, Transfer,
-    UploadPlan, send_body,
+    BLOCK_BYTES, BodyReader, Record, RoundBodies, SLOW_SENDER_MESSAGE, Transfer, UploadPlan,
+    send_body,
 };
 use proofgate_proto::upload::{Upload, UploadStatus};
 use proofgate_transport::{Client, Code, Endpoint, Status};
@@ -170,7 +170,7 @@ impl UploadPlan for CopyPlan {
                 || holder_number > view.get_copy_count(),
             ..self.upload.clone()
         };
-        (upload, RecordReader::new(&self.bodies, &self.record))
+        (upload, self.record.clone())
     }
 
     fn get_first_status_timeout(&self, target: Principal) -> Duration {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 use proofgate_core::{
     Principal, RoundId, Signed, SubmissionId, TaskId,
     decision::SubmissionBatch,
@@ -52,12 +52,20 @@ impl Ingest {
         if !submissions.is_empty()
             && let Ok(bodies) = self.open_round(round).await
         {
-            let report = |ids: &[SubmissionId]| {
-                let losses = ids.iter().map(|&id| (id, BodyReport::Lost));
-                self.log_reports(&bodies, losses.collect())
-            };
-            join_all(submissions.chunks(MAX_LOSSES_PER_STATEMENT).map(report)).await;
+            _ = self.log_losses(&bodies, submissions).await;
         }
+    }
+
+    pub(super) async fn log_losses(
+        &self,
+        bodies: &RoundBodies,
+        submissions: &[SubmissionId],
+    ) -> Result<(), Status> {
+        let report = |ids: &[SubmissionId]| {
+            let losses = ids.iter().map(|&id| (id, BodyReport::Lost));
+            self.log_reports(bodies, losses.collect())
+        };
+        (try_join_all(submissions.chunks(MAX_LOSSES_PER_STATEMENT).map(report)).await).map(drop)
     }
 
     pub(super) async fn propose_persistently(

@@ -123,9 +123,7 @@ impl OpenUpload {
             if let Err(status) = self.check_left_out() {
                 return status;
             }
-            if ingest.store.is_disk_stalled() {
-                ingest.disk_stall.record_occurrence();
-            } else if !self.is_stuck() {
+            if !self.is_stuck() {
                 self.transfer.send_status();
             }
         }
@@ -215,7 +213,7 @@ impl OpenUpload {
             self.upload.is_restart,
         )
         .await;
-        let is_new = !receiver.is_durable();
+        let is_new = !receiver.is_stored();
         let completion = (ingest.transfers.find_completion(self.id))
             .filter(|_| self.origin == Origin::Bank && !is_new);
         if let Some(completion) = completion {

@@ -26,6 +26,8 @@ pub(crate) struct CurrentRound {
     pub decisions: Arc<DecisionContext>,
     /// The time until its deadline, when the leader built the view.
     pub remaining_ms: u64,
+    /// Whether it retains its proofs, according to the leader.
+    pub retains_proofs: bool,
 }
 
 impl CurrentRound {
@@ -75,6 +77,7 @@ impl LeaderConnection {
             context,
             decisions: Arc::new(decisions),
             remaining_ms: task.remaining_ms,
+            retains_proofs: task.retains_proofs,
         })
     }
 

@@ -18,6 +18,7 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{BankId, NodeRegistry, Principal};
+use proofgate_dataplane::body::StoreUsage;
 use proofgate_proto::{
     advice::list_advice,
     health::Health,
@@ -65,6 +66,8 @@ pub(crate) struct Monitor {
     pub registry: Mutex<Arc<NodeRegistry>>,
     /// Set on the nodes that have a data directory.
     pub disk: Mutex<Option<DiskSample>>,
+    /// Set on the nodes that have the ingest role.
+    pub body_store: Mutex<Option<StoreUsage>>,
     /// Set on coordinators.
     pub cluster: OnceLock<Weak<dyn ClusterSource>>,
 }
@@ -101,6 +104,7 @@ impl Monitor {
             start_time: SystemTime::now(),
             registry: Mutex::default(),
             disk: Mutex::default(),
+            body_store: Mutex::default(),
             cluster: OnceLock::new(),
         }
     }

@@ -4,7 +4,7 @@ use std::time::SystemTime;
 
 use prometheus_client::{
     metrics::{
-        counter::Counter,
+        counter::{ConstCounter, Counter},
         family::Family,
         gauge::{ConstGauge, Gauge},
     },
@@ -62,13 +62,47 @@ impl Monitor {
                     ("disk_free_bytes", "Its free space", disk.free_bytes as f64),
                     (
                         "disk_reserved_bytes",
-                        "The free space that bodies may not take",
+                        "The free space that spilled bodies and retained proofs may not take",
                         disk.reserved_bytes as f64,
                     ),
                 ],
             );
         }
+        self.register_body_store(registry);
         self.register_traffic(registry);
+    }
+
+    fn register_body_store(&self, registry: &mut Registry) {
+        let Some(usage) = *self.body_store.lock() else {
+            return;
+        };
+        register_gauges(
+            registry,
+            [
+                (
+                    "body_memory_bytes",
+                    "The memory that bodies take",
+                    usage.used_bytes as f64,
+                ),
+                (
+                    "body_memory_limit_bytes",
+                    "Its limit",
+                    usage.limit_bytes as f64,
+                ),
+            ],
+        );
+        let help = "Bytes of bodies written to the disk for lack of memory";
+        registry.register(
+            "body_spilled_bytes",
+            help,
+            ConstCounter::new(usage.spilled_bytes),
+        );
+        let help = "Folded or refused bodies dropped because the disk did not keep up";
+        registry.register(
+            "bodies_dropped",
+            help,
+            ConstCounter::new(usage.dropped_count),
+        );
     }
 
     fn register_traffic(&self, registry: &mut Registry) {

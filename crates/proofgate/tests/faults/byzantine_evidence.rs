@@ -297,7 +297,7 @@ async fn operator_reads_no_settings_that_one_coordinator_has_made_up() {
 async fn false_view_deletes_no_body_and_no_retained_proof() {
     let mut setup = create_sites(4, true);
     setup.settings.retain_proofs = true;
-    let cluster = Cluster::start(setup).await;
+    let cluster = Cluster::start_with(setup, Cluster::spill_all_bodies).await;
     cluster.run_round().await;
     let list_files = || {
         let nodes = cluster.nodes.list_nodes(Role::Ingest).into_iter();
@@ -309,10 +309,10 @@ async fn false_view_deletes_no_body_and_no_retained_proof() {
     let has_extension = |expected: &str| {
         (list_files().iter()).any(|path| path.extension().is_some_and(|found| found == expected))
     };
-    wait_until("the end of round 1", async || !has_extension("bodies")).await;
+    wait_until("the end of round 1", async || !has_extension("spill")).await;
     let round = cluster.open_round().await;
     round.submit_all().await;
-    assert!(has_extension("bodies") && has_extension("proofs"));
+    assert!(has_extension("spill") && has_extension("proofs"));
 
     let before = list_files();
     cluster.arm_failpoint(ANY_NODE, "false_view", "fail");

@@ -14,10 +14,7 @@ use proofgate_node::rpc::Propose;
 use proofgate_proto::bank::ReadProof;
 use proofgate_transport::Code;
 
-use crate::{
-    support::{ANY_NODE, Cluster, Proven, Setup, wait_until},
-    verifiers::start_with_idle_verifiers,
-};
+use crate::support::{ANY_NODE, Cluster, Proven, Setup, wait_until};
 
 /// Flips one byte of each occurrence of `pattern` in the file, and returns their number.
 fn corrupt_occurrences(path: &Path, pattern: &[u8]) -> usize {
@@ -59,7 +56,11 @@ fn corrupt_bodies(cluster: &Cluster, submissions: &[Proven]) -> Principal {
 
 #[tokio::test]
 async fn corrupt_body_gets_no_verdict() {
-    let cluster = start_with_idle_verifiers().await;
+    let cluster = Cluster::start_with(Setup::default(), |cluster| {
+        cluster.spill_all_bodies();
+        cluster.arm_failpoint(ANY_NODE, "lease", "fail");
+    })
+    .await;
     let round = cluster.open_round().await;
     let honest = round.prove_honest();
     round.store_bodies(&honest).await;
@@ -73,7 +74,7 @@ async fn corrupt_body_gets_no_verdict() {
 
 #[tokio::test]
 async fn corrupt_verified_body_is_not_summed() {
-    let cluster = Cluster::start(Setup::default()).await;
+    let cluster = Cluster::start_with(Setup::default(), Cluster::spill_all_bodies).await;
     let round = cluster.open_round().await;
     let honest = round.verify_unfolded().await;
     let holder = corrupt_bodies(&cluster, &honest);

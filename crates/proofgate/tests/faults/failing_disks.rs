@@ -39,7 +39,10 @@ async fn leader_that_cannot_write_its_log_stops_and_returns() {
 #[tokio::test]
 async fn coordinator_with_old_data_and_a_full_disk_deletes_ended_bodies_and_waits_for_space() {
     let node = Principal::new(Role::Coordinator, 1);
-    let enable_fault = |cluster: &Cluster| cluster.nodes.enable_full_disk(node).unwrap();
+    let enable_fault = |cluster: &Cluster| {
+        cluster.spill_all_bodies();
+        cluster.nodes.enable_full_disk(node).unwrap();
+    };
     let cluster = Cluster::start_with(Setup::default(), enable_fault).await;
     let round = cluster.open_round().await;
     let honest = round.prove_honest();
@@ -66,12 +69,18 @@ async fn coordinator_with_old_data_and_a_full_disk_deletes_ended_bodies_and_wait
 }
 
 define_tests! {
-    leader_that_cannot_write_blobs_still_seals: fill_leader_disk("blob_write");
-    leader_that_cannot_write_bodies_is_bypassed: fill_leader_disk("body_write");
+    leader_that_cannot_write_blobs_still_seals: fill_leader_disk(Setup::default(), "blob_write");
+    leader_that_cannot_write_bodies_is_bypassed: fill_leader_disk(Setup::default(), "spill_write");
+    leader_that_cannot_write_proofs_is_bypassed: fill_leader_disk(retain_proofs(Setup::default()), "proof_write");
 }
 
-async fn fill_leader_disk(step: &str) {
-    let cluster = Cluster::start(Setup::default()).await;
+fn retain_proofs(mut setup: Setup) -> Setup {
+    setup.settings.retain_proofs = true;
+    setup
+}
+
+async fn fill_leader_disk(setup: Setup, step: &str) {
+    let cluster = Cluster::start_with(setup, Cluster::spill_all_bodies).await;
     let leader = cluster.wait_for_leader().await;
     cluster.arm_failpoint(leader, step, "fail");
     cluster.run_rounds_until_fired(leader, step).await;
@@ -84,29 +93,53 @@ async fn fill_leader_disk(step: &str) {
 
 #[tokio::test]
 async fn coordinators_take_over_from_full_ingest_nodes() {
-    let cluster = Cluster::start(Setup::new(3, 3)).await;
-    cluster.arm_failpoint("ingest", "body_write", "fail");
-    cluster.run_rounds_until_fired("ingest", "body_write").await;
+    let cluster = Cluster::start_with(Setup::new(3, 3), Cluster::spill_all_bodies).await;
+    cluster.arm_failpoint("ingest", "spill_write", "fail");
+    cluster
+        .run_rounds_until_fired("ingest", "spill_write")
+        .await;
+    cluster.assert_no_exits();
+}
+
+/// The coordinators are drained, so no other node could take the bodies.
+#[tokio::test]
+async fn ingest_nodes_with_memory_need_no_disk() {
+    let list_nodes = |cluster: &Cluster| cluster.nodes.list_nodes(Role::Ingest);
+    let cluster = Cluster::start_with(Setup::new(3, 3), |cluster| {
+        (list_nodes(cluster).into_iter())
+            .for_each(|it| cluster.nodes.enable_full_disk(it).unwrap());
+    })
+    .await;
+    for coordinator in cluster.list_coordinators() {
+        cluster.operate(Operation::Drain(coordinator)).await;
+    }
+    cluster.arm_failpoint("ingest", "disk_space", "fail");
+    for node in list_nodes(&cluster) {
+        cluster.nodes.set_disk_full(node, true).unwrap();
+        cluster.nodes.set_disk_hung(node, true);
+        cluster.wait_for_alarm("disk_error", Some(node)).await;
+    }
+    cluster.run_round().await;
     cluster.assert_no_exits();
 }
 
 #[tokio::test]
 async fn body_window_waits_while_no_node_can_store_a_body() {
     const TWO_BODY_WINDOWS: Duration = Duration::from_secs(9);
-    let cluster = Cluster::start(Setup::default()).await;
+    let cluster = Cluster::start_with(Setup::default(), Cluster::spill_all_bodies).await;
     let round = cluster.open_round().await;
     let honest = round.prove_honest();
-    cluster.arm_failpoint(ANY_NODE, "body_write", "fail");
+    cluster.arm_failpoint(ANY_NODE, "spill_write", "fail");
     for proven in &honest {
         round.send_header(proven).await;
     }
     let free_space_late = async {
-        cluster.wait_for_failpoint(ANY_NODE, "body_write").await;
+        cluster.wait_for_failpoint(ANY_NODE, "spill_write").await;
         cluster.release_clock();
         round.wait_for_phase(Phase::Closed).await;
         sleep(TWO_BODY_WINDOWS).await;
         cluster.hold_clock();
-        cluster.disarm_failpoint(ANY_NODE, "body_write");
+        cluster.disarm_failpoint(ANY_NODE, "spill_write");
     };
     tokio::join!(round.expect_receipts(&honest), free_space_late);
     round.finish().await;
@@ -114,14 +147,14 @@ async fn body_window_waits_while_no_node_can_store_a_body() {
 }
 
 define_tests! {
-    coordinator_whose_body_writes_hang_is_bypassed: hang_body_disk(Setup::default(), "coordinator-1", "body_write");
-    coordinator_whose_body_syncs_hang_is_bypassed: hang_body_disk(Setup::default(), "coordinator-1", "body_sync");
-    ingest_node_whose_body_syncs_hang_is_bypassed: hang_body_disk(Setup::new(3, 4), "ingest-1", "body_sync");
+    coordinator_whose_body_writes_hang_is_bypassed: hang_body_disk(Setup::default(), "coordinator-1", "spill_write");
+    coordinator_whose_proof_syncs_hang_is_bypassed: hang_body_disk(retain_proofs(Setup::default()), "coordinator-1", "proof_sync");
+    ingest_node_whose_proof_syncs_hang_is_bypassed: hang_body_disk(retain_proofs(Setup::new(3, 4)), "ingest-1", "proof_sync");
 }
 
 /// The node keeps its connections and sends heartbeats, and no write returns an error.
 async fn hang_body_disk(setup: Setup, scope: &str, step: &str) {
-    let cluster = Cluster::start(setup).await;
+    let cluster = Cluster::start_with(setup, Cluster::spill_all_bodies).await;
     cluster.arm_failpoint(scope, step, "hang");
     cluster.run_rounds_until_fired(scope, step).await;
     cluster.run_round().await;
@@ -131,7 +164,7 @@ async fn hang_body_disk(setup: Setup, scope: &str, step: &str) {
 /// A disk shows its hang only once a body has reached it, and all three must be found.
 #[tokio::test]
 async fn body_window_waits_while_the_disk_of_every_upload_target_hangs() {
-    let mut setup = Setup::new(3, 3);
+    let mut setup = retain_proofs(Setup::new(3, 3));
     setup.settings.silence_timeout = None;
     let list_nodes = |cluster: &Cluster| cluster.nodes.list_nodes(Role::Ingest);
     let cluster = Cluster::start_with(setup, |cluster| {

@@ -168,7 +168,9 @@ async fn valid_proof_is_accepted_although_it_crashes_every_verifier_of_the_pool(
 
 #[tokio::test]
 async fn coordinators_without_space_take_no_bodies_and_the_round_waits_for_ingest_nodes() {
-    let cluster = Cluster::start(Setup::new(4, 3)).await;
+    let mut setup = Setup::new(4, 3);
+    setup.settings.retain_proofs = true;
+    let cluster = Cluster::start(setup).await;
     let (round, nodes) = (
         cluster.open_round().await,
         cluster.nodes.list_nodes(Role::Ingest),

@@ -1,6 +1,6 @@
 //! Every copy of the verified bodies is lost after the deadline, before any is folded.
 
-use proofgate_core::{AbortReason, Role};
+use proofgate_core::AbortReason;
 
 use crate::support::{ANY_NODE, Cluster, Proven, Round, Setup, wait_until};
 
@@ -9,17 +9,10 @@ define_tests! {
     banks_upload_again_to_ingest_nodes: upload_again(Setup::new(3, 3));
 }
 
-async fn close_and_delete_bodies(cluster: &Cluster, round: &Round<'_>) {
+async fn close_and_restart(cluster: &Cluster, round: &Round<'_>) {
     round.close().await;
     cluster.nodes.kill_nodes();
     cluster.disarm_failpoint(ANY_NODE, "fold");
-    for node in cluster
-        .list_all_nodes()
-        .into_iter()
-        .filter(|node| node.role != Role::Verifier)
-    {
-        std::fs::remove_dir_all(cluster.get_data_path(node).join("bodies")).unwrap();
-    }
     cluster.start_nodes(&cluster.list_all_nodes());
 }
 
@@ -52,7 +45,7 @@ async fn upload_again(setup: Setup) {
     let cluster = Cluster::start(setup).await;
     let round = cluster.open_round().await;
     let honest = round.verify_unfolded().await;
-    close_and_delete_bodies(&cluster, &round).await;
+    close_and_restart(&cluster, &round).await;
     round.expect_receipts(&honest).await;
     round.expect_publication().await;
     cluster.assert_no_exits();
@@ -63,7 +56,7 @@ async fn only_the_bank_that_is_gone_is_refused() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
     let honest = round.verify_unfolded().await;
-    close_and_delete_bodies(&cluster, &round).await;
+    close_and_restart(&cluster, &round).await;
     upload_to_coordinators(&cluster, &round, &honest[1..]).await;
     round.expect_receipts(&honest[1..]).await;
     round.finish().await;
@@ -77,7 +70,7 @@ async fn banks_upload_again_in_a_round_of_release_0_3() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
     let honest = accept_unfolded(&cluster, &round).await;
-    close_and_delete_bodies(&cluster, &round).await;
+    close_and_restart(&cluster, &round).await;
     upload_to_coordinators(&cluster, &round, &honest).await;
     round.expect_receipts(&honest).await;
     round.expect_publication().await;
@@ -90,7 +83,7 @@ async fn round_of_release_0_3_is_aborted_if_one_bank_is_gone() {
     let cluster = Cluster::start(Setup::default()).await;
     let round = cluster.open_round().await;
     let honest = accept_unfolded(&cluster, &round).await;
-    close_and_delete_bodies(&cluster, &round).await;
+    close_and_restart(&cluster, &round).await;
     upload_to_coordinators(&cluster, &round, &honest[1..]).await;
     cluster.release_clock();
     assert_eq!(

@@ -2,20 +2,21 @@
 
 use std::{fs, time::Duration};
 
-use proofgate_core::folding::FoldReply;
+use proofgate_core::{folding::FoldReply, timeouts::CALL_TIMEOUT};
+use proofgate_proto::bank::{Progress, ReadProof};
 
 use crate::{
     folds::{request_fold, wait_for_fold},
-    support::{ANY_NODE, Cluster, Setup, run_with_timeout},
+    support::{ANY_NODE, Cluster, Setup, run_with_timeout, wait_for, wait_until},
 };
 
-async fn start_cluster(ingest_node_count: u32) -> Cluster {
+async fn start_cluster(setup: Setup) -> Cluster {
     let enable_power_loss = |cluster: &Cluster| {
         for node in cluster.list_all_nodes() {
             cluster.nodes.enable_power_loss(node).unwrap();
         }
     };
-    Cluster::start_with(Setup::new(3, ingest_node_count), enable_power_loss).await
+    Cluster::start_with(setup, enable_power_loss).await
 }
 
 fn cut_and_restore_power(cluster: &Cluster) {
@@ -39,10 +40,14 @@ async fn assert_disks_intact(cluster: &Cluster) {
     cluster.assert_no_exits();
 }
 
+define_tests! {
+    receipts_and_models_survive_a_power_loss: cut_power_after_receipts(Setup::new(3, 0));
+    receipts_and_models_survive_a_power_loss_with_ingest_nodes: cut_power_after_receipts(Setup::new(4, 3));
+}
+
 /// No bank uploads again before the certificate.
-#[tokio::test]
-async fn receipts_and_models_survive_a_power_loss() {
-    let cluster = start_cluster(0).await;
+async fn cut_power_after_receipts(setup: Setup) {
+    let cluster = start_cluster(setup).await;
     for _ in 0..2 {
         let round = cluster.open_round().await;
         round.submit_all().await;
@@ -61,23 +66,55 @@ async fn receipts_and_models_survive_a_power_loss() {
     assert_disks_intact(&cluster).await;
 }
 
+/// No fold and no verifier reads the bodies, so only the holders can tell that they are lost.
 #[tokio::test]
-async fn verified_bodies_survive_a_power_loss_before_their_fold() {
-    let cluster = start_cluster(3).await;
+async fn banks_send_verified_bodies_again_after_a_power_loss_before_their_fold() {
+    let cluster = start_cluster(Setup::new(3, 3)).await;
     let round = cluster.open_round().await;
     let honest = round.verify_unfolded().await;
+    cluster.arm_failpoint(ANY_NODE, "lease", "fail");
     cut_and_restore_power(&cluster);
-    cluster.disarm_failpoint(ANY_NODE, "fold");
-    cluster.release_clock();
-    let certificate = cluster
-        .get_session(1)
-        .await_certificate(round.number, None, None);
-    run_with_timeout("the certificate", certificate)
-        .await
-        .unwrap();
+    for proven in &honest {
+        let is_needed = async || matches!(round.send_header(proven).await, Progress::NeedsBody(_));
+        wait_until("the request for a lost body", is_needed).await;
+    }
+    (["fold", "lease"].iter()).for_each(|name| cluster.disarm_failpoint(ANY_NODE, name));
     round.expect_receipts(&honest).await;
-    round.expect_publication().await;
+    round.finish().await;
     assert_disks_intact(&cluster).await;
+}
+
+/// No coordinator has copied a proof before the power loss.
+#[tokio::test]
+async fn retained_proofs_of_receipts_survive_a_power_loss() {
+    let mut setup = Setup::new(3, 3);
+    setup.settings.retain_proofs = true;
+    let cluster = start_cluster(setup).await;
+    cluster.arm_failpoint("coordinator", "proof_write", "fail");
+    let round = cluster.open_round().await;
+    let honest = round.submit_all().await;
+    cut_and_restore_power(&cluster);
+    cluster.disarm_failpoint("coordinator", "proof_write");
+    round.finish().await;
+    let coordinator = cluster.get_endpoint(cluster.list_coordinators()[0]);
+    for proven in &honest {
+        let request = ReadProof {
+            round: round.id,
+            submission: proven.submission.header.statement.compute_id(),
+        };
+        let client = cluster.get_session(1).get_client();
+        let read = async || {
+            client
+                .call(&coordinator, request.clone(), CALL_TIMEOUT)
+                .await
+                .ok()
+        };
+        assert!(
+            wait_for("a retained proof", read)
+                .await
+                .ends_with(&proven.parts.proof)
+        );
+    }
 }
 
 /// A power loss leaves the applied state before the entry of the logged fold, and here a failpoint holds it there.

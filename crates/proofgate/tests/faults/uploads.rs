@@ -64,6 +64,12 @@ async fn list_upload_targets(cluster: &Cluster, bank: u32) -> Vec<Endpoint> {
     info.unwrap().upload_targets
 }
 
+/// Starts a cluster whose nodes write each block that they receive, and the proof of each body that they store.
+async fn start_with_visible_bodies(mut setup: Setup) -> Cluster {
+    setup.settings.retain_proofs = true;
+    Cluster::start_with(setup, Cluster::spill_all_bodies).await
+}
+
 /// Returns the contents of the body stores of all nodes.
 fn read_segments(cluster: &Cluster) -> Vec<u8> {
     let nodes = cluster.list_all_nodes().into_iter();
@@ -232,7 +238,7 @@ define_tests! {
 
 /// The caller has a certificate for bank 1, whose header is logged, but not the enrolled key.
 async fn upload_unenrolled(setup: Setup) {
-    let cluster = Cluster::start(setup).await;
+    let cluster = start_with_visible_bodies(setup).await;
     let round = cluster.open_round().await;
     let honest = round.prove_honest();
     round.send_header(&honest[0]).await;
@@ -262,7 +268,7 @@ define_tests! {
 
 /// The record of a stored body starts with its header.
 async fn upload_without_header(dimension: usize) {
-    let cluster = Cluster::start(Setup {
+    let cluster = start_with_visible_bodies(Setup {
         dimension,
         ..Setup::new(3, 3)
     })
@@ -299,7 +305,7 @@ async fn upload_without_header(dimension: usize) {
 /// One node can sync, so each body gets one durable copy, which is too few.
 #[tokio::test]
 async fn body_is_not_accepted_while_its_second_copy_cannot_be_synced() {
-    let cluster = Cluster::start(Setup::default()).await;
+    let cluster = start_with_visible_bodies(Setup::default()).await;
     let round = cluster.open_round().await;
     let (honest, failing) = (
         round.prove_honest(),
@@ -307,13 +313,13 @@ async fn body_is_not_accepted_while_its_second_copy_cannot_be_synced() {
     );
     failing
         .iter()
-        .for_each(|&node| cluster.arm_failpoint(node, "body_sync", "fail"));
+        .for_each(|&node| cluster.arm_failpoint(node, "proof_sync", "fail"));
     let send = round.send_submission(&honest[0], SendOptions::default());
     crate::support::assert_stalls("a submission with one copy", send).await;
     cluster.wait_for_alarm("disk_error", None).await;
     failing
         .iter()
-        .for_each(|&node| cluster.disarm_failpoint(node, "body_sync"));
+        .for_each(|&node| cluster.disarm_failpoint(node, "proof_sync"));
     round.expect_receipts(&honest).await;
     round.finish().await;
     cluster.assert_no_exits();

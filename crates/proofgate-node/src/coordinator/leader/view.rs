@@ -34,6 +34,8 @@ fn describe_task(state: &ClusterState, waits: Vec<RoundWait>) -> TaskView {
         announcement: round.map(|round| round.announcement.clone()),
         remaining_ms: round.map_or(u64::MAX, |round| round.clock.get_remaining_ms()),
         verdict_site_count: settings.get_verdict_site_count() as u32,
+        bank_count: state.roster.banks.len() as u32,
+        retains_proofs: settings.retain_proofs,
         certified_count: state.certificates.len() as u64,
         // Only coordinators serve a task that has ended.
         public_blobs: match state.has_ended() {

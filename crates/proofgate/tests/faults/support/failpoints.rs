@@ -65,6 +65,11 @@ impl Cluster {
         panic!("failpoint {name} of {scope} did not fire in {MAX_ROUND_COUNT} rounds");
     }
 
+    /// Has each node write every body to its disk. Call it before the nodes start.
+    pub fn spill_all_bodies(&self) {
+        self.arm_failpoint(ANY_NODE, "body_memory", "fail");
+    }
+
     /// Stops round time.
     pub fn hold_clock(&self) {
         self.arm_failpoint(ANY_NODE, "tick", "fail");

@@ -1,0 +1,177 @@
+//! Keeps the bodies within their memory limit.
+//!
+//! Near the limit, blocks are spilled in the background. At the limit, settled bodies are dropped, so a transfer waits
+//! for the disk only if bodies that the round needs fill the memory.
+//!
+//! A spill is one direct write of one block at a time, and is never synced. So the disk has no backlog of dirty
+//! pages, and another file's sync waits for one block at most.
+
+use std::{
+    convert::Infallible,
+    fs::{self, File},
+    io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use proofgate_core::flow::{BLOCK_BYTES, STATUS_INTERVAL};
+use proofgate_transport::Status;
+use tokio::{
+    sync::Notify,
+    time::{sleep, timeout},
+};
+
+use super::{record::Record, resources::Resources};
+use crate::{
+    disk::{DISK_HANG_TIMEOUT, WriteHealth},
+    run_blocking,
+};
+
+/// Spills begin when less than this fraction of the limit is free.
+const HEADROOM_DIVISOR: usize = 8;
+
+pub(super) struct Evictor {
+    resources: Arc<Resources>,
+    /// Oldest first.
+    records: Mutex<Vec<Weak<Record>>>,
+    /// Signals that the memory may be near its limit.
+    pub pressure: Notify,
+    pub health: WriteHealth,
+    pub spilled_bytes: AtomicU64,
+    pub dropped_count: AtomicU64,
+}
+
+impl Evictor {
+    pub fn new(resources: &Arc<Resources>) -> Arc<Self> {
+        Arc::new(Self {
+            resources: resources.clone(),
+            records: Mutex::default(),
+            pressure: Notify::new(),
+            health: WriteHealth::default(),
+            spilled_bytes: AtomicU64::default(),
+            dropped_count: AtomicU64::default(),
+        })
+    }
+
+    pub fn add_record(&self, record: &Arc<Record>) {
+        let mut records = self.records.lock();
+        if records.len() == records.capacity() {
+            records.retain(|it| it.strong_count() > 0);
+        }
+        records.push(Arc::downgrade(record));
+    }
+
+    pub fn is_near_limit(&self) -> bool {
+        let [used_bytes, _, limit_bytes] = self.resources.pool.get_usage();
+        used_bytes >= limit_bytes - limit_bytes / HEADROOM_DIVISOR
+    }
+
+    /// Returns whether the memory is nearly full, and no body can leave it.
+    pub fn is_full(&self) -> bool {
+        self.health.is_failing() && self.is_near_limit() && self.find_droppable().is_none()
+    }
+
+    /// Returns the newest settled body in memory. The oldest is being spilled.
+    fn find_droppable(&self) -> Option<Arc<Record>> {
+        (self.list_records()).rfind(|it| it.is_settled() && it.find_resident_block().is_some())
+    }
+
+    /// Returns once `record` may take a further block. It may if none of its blocks is in memory, so that every
+    /// transfer progresses with the disk, whatever the limit.
+    pub async fn wait_for_memory(&self, record: &Record) -> Result<(), Status> {
+        if !self.is_near_limit() {
+            return Ok(());
+        }
+        self.pressure.notify_one();
+        let (pool, mut blocks) = (&self.resources.pool, record.blocks.subscribe());
+        let wait = async {
+            loop {
+                let released = pool.released.notified();
+                if !pool.is_over_limit() || record.find_resident_block().is_none() {
+                    return Ok(());
+                }
+                if let Some(settled) = self.find_droppable() {
+                    settled.discard();
+                    self.dropped_count.fetch_add(1, Relaxed);
+                    continue;
+                }
+                if self.health.is_failing() {
+                    return Err(Status::unavailable(
+                        "the memory for bodies is full, and the disk fails",
+                    ));
+                }
+                // A body may be settled meanwhile, or the spill may begin to hang.
+                tokio::select! {
+                    () = released => {}
+                    _ = timeout(STATUS_INTERVAL, blocks.changed()) => {}
+                }
+            }
+        };
+        self.resources.measure_wait(wait).await
+    }
+
+    pub async fn spill_bodies(self: Arc<Self>) -> Infallible {
+        loop {
+            self.pressure.notified().await;
+            let evictor = self.clone();
+            let result = run_blocking(move || evictor.spill_until_headroom()).await;
+            self.drop_idle_uploads();
+            if let Err(error) = result {
+                let message = format!("cannot spill bodies to the disk: {error}");
+                self.resources.observer.raise_alarm("disk_error", message);
+                sleep(DISK_HANG_TIMEOUT).await;
+                self.pressure.notify_one();
+            }
+        }
+    }
+
+    /// Spills the bodies that will be read last, if at all.
+    fn spill_until_headroom(&self) -> io::Result<()> {
+        while self.is_near_limit() {
+            let resident = (self.list_records()).filter(|it| it.find_resident_block().is_some());
+            let Some(record) = resident.min_by_key(|it| (!it.is_settled(), it.is_stored())) else {
+                break;
+            };
+            while let Some((index, pages)) = record.find_resident_block() {
+                self.health
+                    .run_write(|| self.write_block(&record, index, &pages))?;
+                self.spilled_bytes.fetch_add(pages.len() as u64, Relaxed);
+                record.mark_spilled(index, pages);
+            }
+        }
+        Ok(())
+    }
+
+    fn write_block(&self, record: &Record, index: usize, pages: &Bytes) -> io::Result<()> {
+        self.resources.observer.inject_fault("spill_write")?;
+        let (path, offset) = &record.file;
+        let directory = path.parent().expect("a spill file is in a directory");
+        fs::create_dir_all(directory)?;
+        self.resources.check_free_space(directory, pages.len())?;
+        let mut options = File::options();
+        let file = options.write(true).create(true).mode(0o600).open(path)?;
+        // A file system without direct I/O refuses the flag, and uses the page cache.
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
+        file.write_all_at(pages, offset + (index * BLOCK_BYTES) as u64)
+    }
+
+    /// Drops interrupted uploads while the memory is over its limit, since their last block and their digest cannot be
+    /// spilled.
+    fn drop_idle_uploads(&self) {
+        for record in (self.list_records()).take_while(|_| self.resources.pool.is_over_limit()) {
+            if record.idle_assembler.lock().take().is_some() {
+                record.discard();
+            }
+        }
+    }
+
+    fn list_records(&self) -> std::vec::IntoIter<Arc<Record>> {
+        Vec::from_iter(self.records.lock().iter().filter_map(Weak::upgrade)).into_iter()
+    }
+}
