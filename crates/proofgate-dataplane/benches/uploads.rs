@@ -1,6 +1,6 @@
 //! Measures the CPU time per body of a node that receives and copies uploads, and of its partner, on Linux loopback.
 //!
-//! Run `cargo bench -p proofgate-dataplane`. Each node is a process with four workers per runtime, as in the service.
+//! Run `cargo bench -p proofgate-dataplane`. Each node is a process with four threads for banks, as in the service.
 
 use std::{
     env, fs, io,
@@ -27,7 +27,7 @@ const DIMENSION: usize = 2_000_000;
 const BODY_COUNT: u32 = 160;
 /// Each case has this many concurrent banks, which send this many bytes per second each.
 const CASES: [(u32, f64); 4] = [(1, 1e12), (8, 1e12), (2, 125e6), (20, 12.5e6)];
-const PIECE_BYTES: usize = 32 << 10;
+const PIECE_BYTES: usize = 16 << 10;
 
 fn create_context() -> Arc<RoundContext> {
     Arc::new(RoundContext {
@@ -57,7 +57,7 @@ impl StoreObserver for Observer {
 
 struct Node {
     bodies: Arc<RoundBodies>,
-    client: Client,
+    clients: BulkClients,
     partner: Option<Endpoint>,
 }
 
@@ -68,9 +68,13 @@ async fn handle_upload(
     mut chunks: ChunkReader,
 ) -> Result<UploadStatus, Status> {
     let transfer = Transfer::new(&chunks);
-    let receiver = Receiver::open(&node.bodies, &upload.header.statement, Origin::Bank, false).await;
-    let record = receiver.get_record().clone();
-    let copy = join_all((node.partner.iter()).map(|it| call_upload(&node.client, it, upload.clone(), record.clone(), |_| {})));
+    let receiver =
+        Receiver::open(&node.bodies, &upload.header.statement, Origin::Bank, false).await;
+    let (record, client) = (receiver.get_record().clone(), node.clients.choose_client());
+    let copy = join_all(
+        (node.partner.iter())
+            .map(|it| call_upload(&client, it, upload.clone(), record.clone(), |_| {})),
+    );
     let (copies, received) = tokio::join!(copy, receiver.receive(&mut chunks, &transfer));
     assert!(copies.iter().all(Result::is_ok));
     received.unwrap().commit().await?;
@@ -80,13 +84,21 @@ async fn handle_upload(
 async fn run_node(directory: &Path) {
     let identity = Identity::load(directory).unwrap();
     let bodies_directory = directory.join("bodies");
-    let store = BodyStore::open(&bodies_directory, TaskId([1; 32]), 512 << 20, Arc::new(Observer)).unwrap();
-    let bodies = store.open_round(create_context(), Digest::default(), false).unwrap();
+    let store = BodyStore::open(
+        &bodies_directory,
+        TaskId([1; 32]),
+        512 << 20,
+        Arc::new(Observer),
+    )
+    .unwrap();
+    let bodies = store
+        .open_round(create_context(), Digest::default(), false)
+        .unwrap();
     store.set_memory_limit(usize::MAX);
     while store.resize_spare_memory((BODY_COUNT as usize + 10) * bodies.get_body_length()) {}
     let node = Arc::new(Node {
         bodies,
-        client: Client::new(&identity, None),
+        clients: BulkClients::new(&identity, None),
         partner: (env::var("PARTNER_ADDRESS").ok()).map(|address| Endpoint {
             principal: Principal::new(Role::Ingest, 0),
             address,
@@ -95,14 +107,28 @@ async fn run_node(directory: &Path) {
     let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
     println!("{}", listener.local_addr().unwrap());
     let router = Router::new().route_upload(&node, handle_upload);
-    serve(listener, identity, router, BankLimits::default(), Arc::new(|_, _| Ok(()))).await;
+    serve(
+        listener,
+        identity,
+        router,
+        BankLimits::default(),
+        Arc::new(|_, _| Ok(())),
+    )
+    .await;
 }
 
 async fn start_node(directory: &Path, id: u32, partner: Option<&Endpoint>) -> (Child, Endpoint) {
-    let (principal, mut command) = (Principal::new(Role::Ingest, id), Command::new(env::current_exe().unwrap()));
+    let (principal, mut command) = (
+        Principal::new(Role::Ingest, id),
+        Command::new(env::current_exe().unwrap()),
+    );
     command.env("NODE_DIRECTORY", directory.join(principal.to_string()));
     command.envs(partner.map(|it| ("PARTNER_ADDRESS", &it.address)));
-    let mut child = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut child = command
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
     let mut lines = BufReader::new(child.stdout.take().unwrap()).lines();
     let address = lines.next_line().await.unwrap().unwrap();
     (child, Endpoint { principal, address })
@@ -111,7 +137,9 @@ async fn start_node(directory: &Path, id: u32, partner: Option<&Endpoint>) -> (C
 fn read_cpu_ms(child: &Child) -> f64 {
     let threads = fs::read_dir(format!("/proc/{}/task", child.id().unwrap())).unwrap();
     let texts = threads.filter_map(|it| fs::read_to_string(it.ok()?.path().join("schedstat")).ok());
-    texts.map(|text| text.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e6).sum()
+    texts
+        .map(|text| text.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e6)
+        .sum()
 }
 
 /// A body, the bytes per second at which it is sent, and the start of that.
@@ -141,7 +169,8 @@ async fn run_banks() {
     let proven = prove(&context, 1, &vec![0; DIMENSION]).unwrap();
     let create_bank = |id| {
         let identity = issue_identity(Role::Bank, id);
-        let submission = Submission::sign(&context, BankId(id), &proven, identity.get_signing_key());
+        let submission =
+            Submission::sign(&context, BankId(id), &proven, identity.get_signing_key());
         (identity, submission)
     };
     let banks = &Vec::from_iter((1..=BODY_COUNT).map(create_bank));
@@ -157,8 +186,13 @@ async fn run_banks() {
         let send_bodies = async |first: u32| {
             for index in (first as usize..banks.len()).step_by(bank_count as usize) {
                 let Submission { header, body, .. } = banks[index].1.clone();
-                let (request, body) = (Upload::new(header, body.len() as u64), PacedBody(body, rate, Instant::now()));
-                call_upload(&clients[index], &endpoint, request, body, |_| {}).await.unwrap();
+                let (request, body) = (
+                    Upload::new(header, body.len() as u64),
+                    PacedBody(body, rate, Instant::now()),
+                );
+                call_upload(&clients[index], &endpoint, request, body, |_| {})
+                    .await
+                    .unwrap();
             }
         };
         join_all((0..bank_count).map(send_bodies)).await;

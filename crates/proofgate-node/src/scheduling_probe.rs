@@ -6,6 +6,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use proofgate_transport::Router;
 use tokio::{sync::watch, task::yield_now, time::Instant};
 
@@ -22,7 +23,8 @@ const PROCESS_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// Probes the process, and the runtimes of connected banks and of TLS handshakes.
 #[derive(Clone, Default)]
 pub(crate) struct BankRuntimeProbes {
-    requests: Arc<SchedulingProbe>,
+    /// One for each thread.
+    requests: Arc<Mutex<Vec<Arc<SchedulingProbe>>>>,
     handshakes: Arc<SchedulingProbe>,
     process: Arc<ProcessProbe>,
 }
@@ -32,14 +34,22 @@ impl BankRuntimeProbes {
         let process = Arc::downgrade(&self.process);
         // A thread's sleep costs one wake-up, and a runtime's timer two.
         std::thread::spawn(move || ProcessProbe::watch_process(&process));
+        let requests = self.requests.clone();
         router
-            .add_bank_task(self.requests.clone().answer_probes())
+            .add_bank_task(move || {
+                requests
+                    .lock()
+                    .push_mut(Arc::default())
+                    .clone()
+                    .answer_probes()
+            })
             .add_handshake_task(self.handshakes.clone().answer_probes())
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.requests.check_overload()
-            | self.handshakes.check_overload()
+        (self.requests.lock().iter()).fold(false, |is_overloaded, it| {
+            is_overloaded | it.check_overload()
+        }) | self.handshakes.check_overload()
             | self.process.is_overloaded()
     }
 }

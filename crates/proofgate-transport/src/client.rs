@@ -125,6 +125,11 @@ impl Client {
         self
     }
 
+    pub(crate) fn for_bulk_data(mut self) -> Self {
+        self.dial_options.is_bulk = true;
+        self
+    }
+
     /// Makes each call to a peer in `blocklist` fail as if the peer were down.
     pub fn with_blocklist(mut self, blocklist: Blocklist) -> Self {
         self.blocklist = blocklist;

@@ -14,14 +14,14 @@ use tokio::{
 use tokio_rustls::TlsConnector;
 
 use crate::{
-    ConnectionFailure, Endpoint, Identity,
+    CHUNK_BYTES, ConnectionFailure, Endpoint, Identity,
     dial::{BoxError, DialOptions},
     keepalive::{Activity, Traffic},
     pki::format_dns_name,
     profile::{MAX_RESPONSE_FRAME_BYTES, RESPONSE_WINDOW, get_profile},
     relay::open_tunnel,
     socket::{configure_socket, tune_socket},
-    wire::{MAX_HEADER_BYTES, Message},
+    wire::{BULK_PROTOCOL, MAX_HEADER_BYTES, Message},
 };
 
 /// The client's first and second flights each get an answer.
@@ -53,7 +53,11 @@ pub(crate) async fn open_connection(
     let dns_name = format_dns_name(endpoint.principal);
     let authority = dns_name.parse()?;
     let credentials = identity.refresh_credentials();
-    let connector = TlsConnector::from(credentials.client_config.clone());
+    let mut connector_config = credentials.client_config.clone();
+    if options.is_bulk {
+        (Arc::make_mut(&mut connector_config).alpn_protocols).push(BULK_PROTOCOL.into());
+    }
+    let connector = TlsConnector::from(connector_config);
     let (connector, dns_name) = (&connector, &dns_name);
     let (hops, config) = (
         &Vec::from_iter(relays.iter().chain([endpoint])),
@@ -75,6 +79,10 @@ pub(crate) async fn open_connection(
                 .map_err(ConnectionFailure::from_handshake)?;
             let peer_traffic = identity.get_peers().get_traffic(endpoint.principal);
             stream.get_mut().0.peer_traffic = Some(peer_traffic);
+            if options.is_bulk {
+                // The default of 64 KiB splits each frame between two system calls.
+                stream.get_mut().1.set_buffer_limit(Some(CHUNK_BYTES));
+            }
             // In TLS 1.3 a client learns from the first record whether its certificate was accepted.
             if stream
                 .fill_buf()

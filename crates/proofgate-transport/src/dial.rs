@@ -43,6 +43,8 @@ pub(crate) fn compute_dial_interval(round_trip: Duration) -> Duration {
 pub(crate) struct DialOptions {
     pub proxy_rule: Arc<ProxyRule>,
     pub source_address: Option<IpAddr>,
+    /// Whether the connections carry only bodies.
+    pub is_bulk: bool,
     /// The round-trip time of the latest connection.
     pub round_trip: Arc<Mutex<Duration>>,
 }
@@ -62,6 +64,7 @@ impl DialOptions {
         Self {
             proxy_rule: Arc::new(proxy_rule),
             source_address: None,
+            is_bulk: false,
             round_trip: Arc::default(),
         }
     }

@@ -409,7 +409,11 @@ impl CertificateFiles {
                 .with_no_client_auth()
                 .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new())),
         };
-        server_config.alpn_protocols = vec![b"h2".to_vec(), crate::wire::RELAY_PROTOCOL.into()];
+        server_config.alpn_protocols = vec![
+            crate::wire::BULK_PROTOCOL.into(),
+            b"h2".to_vec(),
+            crate::wire::RELAY_PROTOCOL.into(),
+        ];
         server_config.session_storage = Arc::new(NoServerSessionStorage {});
         server_config.send_tls13_tickets = 0;
         Ok(Credentials {

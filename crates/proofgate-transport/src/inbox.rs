@@ -1,16 +1,18 @@
 //! The bytes of a bank's upload that its handler has not read.
 //!
 //! HTTP/2's window is no bound on memory: it has 16 MiB, and a queued frame of any length retains the whole
-//! buffer into which it was read. So every frame is copied here when it arrives, and an excess ends the call.
+//! buffer into which it was read. So every frame that the handler does not take at once is copied here, and an
+//! excess ends the call.
 
 use std::{
     collections::VecDeque,
     future::poll_fn,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
-    task::{Poll, Waker},
+    task::{Context, Poll, Waker, ready},
 };
 
 use bytes::Bytes;
@@ -35,27 +37,50 @@ impl UnreadLimit {
     }
 }
 
-#[derive(Default)]
 pub(crate) struct Inbox(Mutex<State>);
 
-#[derive(Default)]
 struct State {
+    /// The stream, or how it has ended.
+    stream: Result<RecvStream, Result<(), Status>>,
     segments: VecDeque<Vec<u8>>,
     byte_count: usize,
-    /// How the stream has ended.
-    end: Option<Result<(), Status>>,
     reader: Option<Waker>,
 }
 
 /// Fills an [`Inbox`]. Dropping it interrupts the reader.
 pub(crate) struct InboxWriter {
-    pub stream: RecvStream,
     pub inbox: Arc<Inbox>,
     pub prefetch_bytes: usize,
     pub limit: UnreadLimit,
 }
 
+impl State {
+    fn poll_frame(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, Status>> {
+        let frame = match &mut self.stream {
+            Ok(stream) => ready!(pin!(receive_frame(stream)).poll(context)),
+            Err(end) => end.clone().map(|()| None),
+        };
+        if !matches!(frame, Ok(Some(_))) {
+            self.stream = Err(frame.clone().map(drop));
+        }
+        Poll::Ready(frame)
+    }
+
+    fn wake_reader(&mut self) {
+        self.reader.take().into_iter().for_each(Waker::wake);
+    }
+}
+
 impl Inbox {
+    pub fn new(stream: RecvStream) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(State {
+            stream: Ok(stream),
+            segments: VecDeque::new(),
+            byte_count: 0,
+            reader: None,
+        })))
+    }
+
     /// Returns the next bytes, or `None` at the end of the stream. Cancellation safe.
     pub async fn take_segment(&self) -> Result<Option<Bytes>, Status> {
         poll_fn(|context| {
@@ -64,53 +89,53 @@ impl Inbox {
                 state.byte_count -= segment.len();
                 return Poll::Ready(Ok(Some(segment.into())));
             }
-            state.reader = Some(context.waker().clone());
-            (state.end.clone()).map_or(Poll::Pending, |end| Poll::Ready(end.map(|()| None)))
+            let frame = state.poll_frame(context);
+            state.reader = frame.is_pending().then(|| context.waker().clone());
+            frame
         })
         .await
-    }
-
-    fn update_state<T>(&self, update: impl FnOnce(&mut State) -> T) -> T {
-        let mut state = self.0.lock();
-        if let Some(reader) = state.reader.take() {
-            reader.wake();
-        }
-        update(&mut state)
     }
 }
 
 impl InboxWriter {
-    /// Copies the next frame, and never returns once the stream has ended. Cancellation safe.
-    pub async fn copy_frame(&mut self) -> Result<(), Status> {
-        if self.inbox.0.lock().end.is_some() {
-            return std::future::pending().await;
-        }
-        tokio::task::coop::consume_budget().await;
-        let frame = receive_frame(&mut self.stream).await;
-        let max_bytes = (self.prefetch_bytes).saturating_add(self.limit.0.load(Relaxed));
-        self.inbox.update_state(|state| {
-            let Ok(Some(frame)) = frame else {
-                state.end = Some(frame.map(drop));
-                return Ok(());
-            };
-            state.byte_count += frame.len();
-            match state.segments.back_mut() {
-                Some(last) if last.len() < MIN_SEGMENT_BYTES => last.extend_from_slice(&frame),
-                _ => state.segments.push_back(frame.to_vec()),
+    /// Copies each frame that the handler leaves in the stream, and returns only if those exceed the limit.
+    /// Cancellation safe.
+    pub async fn copy_frames(&self) -> Status {
+        let copy_frame = |context: &mut Context<'_>| {
+            let mut state = self.inbox.0.lock();
+            if state.stream.is_err() {
+                return Poll::Pending;
             }
-            if state.byte_count > max_bytes {
-                return Err(Status::resource_exhausted(format!(
+            let frame = ready!(state.poll_frame(context));
+            state.wake_reader();
+            if let Ok(Some(frame)) = frame {
+                state.byte_count += frame.len();
+                match state.segments.back_mut() {
+                    Some(last) if last.len() < MIN_SEGMENT_BYTES => last.extend_from_slice(&frame),
+                    _ => state.segments.push_back(frame.to_vec()),
+                }
+            }
+            Poll::Ready(state.byte_count)
+        };
+        loop {
+            let byte_count = poll_fn(copy_frame).await;
+            let max_bytes = (self.prefetch_bytes).saturating_add(self.limit.0.load(Relaxed));
+            if byte_count > max_bytes {
+                return Status::resource_exhausted(format!(
                     "the upload has sent more than the {max_bytes} bytes that the server has asked for"
-                )));
+                ));
             }
-            Ok(())
-        })
+            tokio::task::coop::consume_budget().await;
+        }
     }
 }
 
 impl Drop for InboxWriter {
     fn drop(&mut self) {
-        let interrupted = || Err(Status::unavailable("the call ended before its upload"));
-        (self.inbox).update_state(|state| _ = state.end.get_or_insert_with(interrupted));
+        let mut state = self.inbox.0.lock();
+        if state.stream.is_ok() {
+            state.stream = Err(Err(Status::unavailable("the call ended before its upload")));
+            state.wake_reader();
+        }
     }
 }

@@ -21,7 +21,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{pacing::TrafficReporter, socket::read_sent_totals};
+use crate::{pacing::TrafficReporter, read_ahead::ReadAhead, socket::read_sent_totals};
 
 /// At this rate, a client's other connections may fill its link: half of the slowest supported link.
 pub(crate) const BUSY_BYTES_PER_SECOND: f64 = 62_500.0;
@@ -210,6 +210,7 @@ impl Drop for ActiveCall {
 /// A socket that records its traffic in an [`Activity`].
 pub(crate) struct MonitoredStream {
     socket: TcpStream,
+    pub read_ahead: ReadAhead,
     pub activity: Arc<Activity>,
     pub traffic_reporter: Option<TrafficReporter>,
     /// Set once the handshake has identified the peer.
@@ -225,6 +226,7 @@ impl MonitoredStream {
         });
         Self {
             socket,
+            read_ahead: ReadAhead::default(),
             activity,
             traffic_reporter: None,
             peer_traffic: None,
@@ -247,7 +249,8 @@ impl AsyncRead for MonitoredStream {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let initial_length = buffer.filled().len();
-        let result = Pin::new(&mut self.socket).poll_read(context, buffer);
+        let this = &mut *self;
+        let result = this.read_ahead.poll_read(&mut this.socket, context, buffer);
         if result.is_ready() {
             let byte_count = (buffer.filled().len() - initial_length) as u64;
             for traffic in self.peer_traffic.iter().chain([&self.activity.traffic]) {
@@ -277,6 +280,7 @@ impl AsyncWrite for MonitoredStream {
         let was_full = std::mem::replace(&mut self.is_send_buffer_full, result.is_pending());
         if let Poll::Ready(Ok(byte_count)) = result {
             let this = &mut *self;
+            this.read_ahead.unanswered_bytes = 0;
             if let Some(reporter) = &mut this.traffic_reporter {
                 reporter.record_write(byte_count, || read_sent_totals(&this.socket));
             }

@@ -3,6 +3,7 @@
 //! A request type implements [`Rpc`]. A [`Router`] maps it to a handler, [`serve`] accepts
 //! connections, and a [`Client`] makes calls. Messages use [`proofgate_core::protobuf`].
 
+mod bulk;
 mod capacity;
 mod client;
 mod connection_failure;
@@ -20,6 +21,7 @@ mod peers;
 pub mod pki;
 mod profile;
 mod proxy;
+mod read_ahead;
 mod recovery;
 mod relay;
 mod responder;
@@ -35,6 +37,7 @@ use proofgate_core::{
     protobuf::{Convert, Message},
 };
 
+pub use bulk::BulkClients;
 pub use client::{Blocklist, Client, is_connection_failure};
 pub use connection_failure::ConnectionFailure;
 pub use diagnosis::ConnectionDiagnosis;

@@ -17,7 +17,7 @@ use tonic::Status;
 
 use crate::{
     ChunkReader, DownloadChunks, Peer, Relays, Rpc,
-    inbox::{Inbox, InboxWriter},
+    inbox::InboxWriter,
     limits::MemoryCharge,
     profile::get_profile,
     responder::{Caller, DOWNLOAD_BATCH_BYTES, Responder},
@@ -64,7 +64,7 @@ pub struct Router {
     pub(crate) suspension: Option<&'static str>,
     hooks: Arc<Hooks>,
     pub(crate) relays: Option<Relays>,
-    pub(crate) bank_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
+    pub(crate) bank_tasks: Vec<Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>>,
     pub(crate) handshake_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
 }
 
@@ -149,9 +149,12 @@ impl Router {
         self
     }
 
-    /// Adds a `task` that runs on the threads that serve banks, and so shares their scheduling delay.
-    pub fn add_bank_task(mut self, task: impl Future + Send + 'static) -> Self {
-        self.bank_tasks.get_mut().push(task.map(drop).boxed());
+    /// Runs a task of `create_task` on each thread that serves banks, where it shares their scheduling delay.
+    pub fn add_bank_task<Fut: Future + Send + 'static>(
+        mut self,
+        create_task: impl Fn() -> Fut + Send + Sync + 'static,
+    ) -> Self {
+        (self.bank_tasks).push(Box::new(move || create_task().map(drop).boxed()));
         self
     }
 
@@ -311,15 +314,16 @@ async fn run_handler<
         Some(result) => result?,
         None => _ = responder.open_body().map_err(wire::convert_stream_error)?,
     }
-    let mut writer = caller.bank.is_some().then(|| {
-        let inbox = Arc::<Inbox>::default();
-        InboxWriter {
-            stream: reader.attach_inbox(inbox.clone()),
+    let mut writer = None;
+    if caller.bank.is_some() {
+        let inbox;
+        (reader, inbox) = reader.attach_inbox();
+        writer = Some(InboxWriter {
             inbox,
             prefetch_bytes,
             limit: upload.unread_limit,
-        }
-    });
+        });
+    }
     let _ = upload.reader_sender.send(reader);
     loop {
         tokio::select! {
@@ -331,7 +335,7 @@ async fn run_handler<
                 let payload = upload.interim_receiver.borrow_and_update().clone();
                 responder.send_interim(wire::frame_payload(payload, MessageLimit::for_response::<R>())?)?;
             }
-            Some(result) = OptionFuture::from(writer.as_mut().map(InboxWriter::copy_frame)) => result?,
+            Some(status) = OptionFuture::from(writer.as_ref().map(InboxWriter::copy_frames)) => return Err(status),
         }
     }
 }

@@ -1,6 +1,9 @@
 //! The runtimes of a server. A runtime polls its tasks in order of arrival, so each kind of work
 //! that can pile up has its own: otherwise a burst of banks would delay Raft's heartbeats until the
 //! leader is lost, and their hedges' handshakes would delay their first calls until more banks hedge.
+//!
+//! Each thread for banks has a runtime of its own. A connection and its calls then stay on one thread, which
+//! receives, hashes and forwards an upload without a wake-up of another.
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -11,7 +14,8 @@ const HANDSHAKE_NICENESS: i32 = 5;
 pub(crate) struct Runtimes {
     /// The caller's runtime, which serves nodes and operators.
     pub nodes: Handle,
-    pub banks: Handle,
+    /// They also serve the bulk connections of nodes.
+    pub banks: Vec<Handle>,
     pub handshakes: Handle,
 }
 
@@ -21,17 +25,19 @@ pub(crate) struct RuntimeGuard(Vec<Runtime>);
 impl Runtimes {
     pub fn start() -> (Self, RuntimeGuard) {
         let nodes = Handle::current();
-        let start_runtime = |name: &str, on_thread_start: fn()| {
+        let thread_count = nodes.metrics().num_workers();
+        let start_runtime = |name: &str, worker_count, on_thread_start: fn()| {
             let runtime = Builder::new_multi_thread()
-                .worker_threads(nodes.metrics().num_workers())
+                .worker_threads(worker_count)
                 .thread_name(name)
                 .on_thread_start(on_thread_start)
                 .enable_all()
                 .build();
             runtime.expect("cannot start the server's threads")
         };
-        let banks = start_runtime("bank-server", || {});
-        let handshakes = start_runtime("handshake", || {
+        let mut banks =
+            Vec::from_iter((0..thread_count).map(|_| start_runtime("bank-server", 1, || {})));
+        let handshakes = start_runtime("handshake", thread_count, || {
             // Only on Linux does this leave the other threads alone.
             if cfg!(target_os = "linux") {
                 _ = rustix::process::nice(HANDSHAKE_NICENESS);
@@ -39,10 +45,11 @@ impl Runtimes {
         });
         let runtimes = Self {
             nodes,
-            banks: banks.handle().clone(),
+            banks: banks.iter().map(|it| it.handle().clone()).collect(),
             handshakes: handshakes.handle().clone(),
         };
-        (runtimes, RuntimeGuard(vec![banks, handshakes]))
+        banks.push(handshakes);
+        (runtimes, RuntimeGuard(banks))
     }
 }
 

@@ -2,7 +2,10 @@
 
 use std::{
     net::SocketAddr,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, SystemTime},
 };
 
@@ -34,7 +37,7 @@ use crate::{
     router::Route,
     runtimes::{RuntimeGuard, Runtimes},
     socket::configure_socket,
-    wire::{MAX_HEADER_BYTES, Message, MessageReader, RELAY_PROTOCOL},
+    wire::{BULK_PROTOCOL, MAX_HEADER_BYTES, Message, MessageReader, RELAY_PROTOCOL},
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -62,6 +65,8 @@ struct Server {
     handshakes_saturated: Notify,
     handshake_counts: HandshakeCounts,
     runtimes: Runtimes,
+    bank_connection_count: AtomicUsize,
+    bulk_connection_count: AtomicUsize,
     pacer: Arc<Pacer>,
 }
 
@@ -102,6 +107,8 @@ pub fn serve(
         handshakes_saturated: Notify::new(),
         handshake_counts: HandshakeCounts::default(),
         runtimes,
+        bank_connection_count: AtomicUsize::default(),
+        bulk_connection_count: AtomicUsize::default(),
         pacer: Pacer::new(),
     });
     accept_connections(listener, server, guard)
@@ -109,15 +116,11 @@ pub fn serve(
 
 async fn accept_connections(listener: TcpListener, server: Arc<Server>, _guard: RuntimeGuard) {
     let (router, runtimes) = (&server.router, &server.runtimes);
-    for (tasks, runtime) in [
-        (&router.bank_tasks, &runtimes.banks),
-        (&router.handshake_tasks, &runtimes.handshakes),
-    ] {
-        tasks
-            .lock()
-            .drain(..)
-            .for_each(|task| drop(runtime.spawn(task)));
+    for runtime in &runtimes.banks {
+        (router.bank_tasks.iter()).for_each(|create_task| drop(runtime.spawn(create_task())));
     }
+    (router.handshake_tasks.lock().drain(..))
+        .for_each(|task| drop(runtimes.handshakes.spawn(task)));
     let max_handshakes = server.connections.max_handshakes;
     let handshakes = Arc::new(Semaphore::new(max_handshakes));
     let mut checked_at = Instant::now();
@@ -176,7 +179,7 @@ impl Server {
             accepted = Box::pin(self.open_session(socket)) => accepted,
             () = expired => Err("the handshake timed out".into()),
         };
-        let accepted = match accepted {
+        let (accepted, runtime) = match accepted {
             Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%address, %error, "connection refused"),
         };
@@ -185,7 +188,6 @@ impl Server {
             Accepted::Session(session) => session.peer,
             Accepted::Tunnel(peer, _) => *peer,
         };
-        let runtime = self.get_runtime(peer).clone();
         let serve = async move {
             // Until this task runs, the socket is not in the connection table.
             drop(handshake_permit);
@@ -201,14 +203,20 @@ impl Server {
         task.join_next().await;
     }
 
-    fn get_runtime(&self, peer: Peer) -> &Handle {
+    fn choose_runtime(&self, peer: Peer, protocol: Option<&[u8]>) -> Handle {
+        let banks = &self.runtimes.banks;
         match peer.principal.role {
-            Role::Bank => &self.runtimes.banks,
-            _ => &self.runtimes.nodes,
+            Role::Bank => {
+                banks[self.bank_connection_count.fetch_add(1, Relaxed) % banks.len()].clone()
+            }
+            Role::Coordinator | Role::Ingest if protocol == Some(BULK_PROTOCOL) => {
+                banks[self.bulk_connection_count.fetch_add(1, Relaxed) % banks.len()].clone()
+            }
+            _ => self.runtimes.nodes.clone(),
         }
     }
 
-    async fn open_session(&self, socket: TcpStream) -> Result<Accepted, BoxError> {
+    async fn open_session(&self, socket: TcpStream) -> Result<(Accepted, Handle), BoxError> {
         let is_remote = !socket.peer_addr()?.ip().to_canonical().is_loopback();
         let mut stream = configure_socket(socket, Arc::default())?;
         stream.move_to_runtime(&self.runtimes.handshakes)?;
@@ -222,13 +230,15 @@ impl Server {
         let (identity, chain) = (self.identity.clone(), chain.to_vec());
         (identity.get_expiring_peers()).record_chain(peer.principal, chain.clone(), expiry);
         let distrusted = async move { identity.wait_until_distrusted(credentials, chain).await };
-        stream.get_mut().0.move_to_runtime(self.get_runtime(peer))?;
+        let runtime = self.choose_runtime(peer, stream.get_ref().1.alpn_protocol());
+        stream.get_mut().0.move_to_runtime(&runtime)?;
         let peer_traffic = self.identity.get_peers().get_traffic(peer.principal);
         stream.get_mut().0.peer_traffic = Some(peer_traffic);
         if stream.get_ref().1.alpn_protocol() == Some(RELAY_PROTOCOL.as_bytes()) {
-            return Ok(Accepted::Tunnel(peer, Box::new(stream)));
+            return Ok((Accepted::Tunnel(peer, Box::new(stream)), runtime));
         }
         let bank = (peer.principal.role == Role::Bank).then(|| self.banks.get_usage(peer));
+        stream.get_mut().0.read_ahead.coalesces = bank.is_some();
         let pacer = (bank.is_some() && is_remote).then(|| self.pacer.clone());
         stream.get_mut().0.traffic_reporter = pacer.clone().map(TrafficReporter::new);
 
@@ -249,7 +259,7 @@ impl Server {
                 .max_pending_accept_reset_streams(MAX_NODE_STREAMS as usize)
                 .max_local_error_reset_streams(None),
         };
-        Ok(Accepted::Session(Box::new(Session {
+        let session = Session {
             connection: builder.handshake(stream).await?,
             peer,
             certificate_expiry: expiry.get_earliest(),
@@ -257,7 +267,8 @@ impl Server {
             bank,
             activity,
             pacer,
-        })))
+        };
+        Ok((Accepted::Session(Box::new(session)), runtime))
     }
 
     /// Relays the connection of a node, and returns the reason to close it.

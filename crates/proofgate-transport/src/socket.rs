@@ -72,27 +72,30 @@ pub fn is_bbr_available() -> bool {
 /// takes up to four times as long. `SO_RCVBUF` would turn auto-tuning off and is capped at 208 KiB by default,
 /// whereas a low-water mark grows the buffer to fit, and the buffer stays when the mark is reset.
 #[cfg(target_os = "linux")]
-#[allow(unsafe_code)]
 fn open_receive_window(socket: &TcpStream) {
+    set_low_water_mark(socket, 4 << 20);
+    set_low_water_mark(socket, 1);
+}
+
+/// Makes `socket` ready only once it has `byte_count` bytes. A read returns fewer all the same.
+#[allow(unsafe_code)]
+pub(crate) fn set_low_water_mark(socket: &TcpStream, byte_count: libc::c_int) {
     use std::os::fd::AsRawFd;
 
-    const WINDOW_BYTES: libc::c_int = 4 << 20;
-    for mark in [WINDOW_BYTES, 1] {
-        let (value, length) = (
-            (&raw const mark).cast(),
-            size_of_val(&mark) as libc::socklen_t,
-        );
-        // SAFETY: the call only reads `length` bytes of `mark`. It cannot fail on an open TCP socket.
-        unsafe {
-            libc::setsockopt(
-                socket.as_raw_fd(),
-                libc::SOL_SOCKET,
-                libc::SO_RCVLOWAT,
-                value,
-                length,
-            )
-        };
-    }
+    let (value, length) = (
+        (&raw const byte_count).cast(),
+        size_of_val(&byte_count) as libc::socklen_t,
+    );
+    // SAFETY: the call only reads `length` bytes of `byte_count`. It cannot fail on an open TCP socket.
+    unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::SOL_SOCKET,
+            libc::SO_RCVLOWAT,
+            value,
+            length,
+        )
+    };
 }
 
 /// Returns how many bytes the peer of `socket` has acknowledged, and how many were sent again.

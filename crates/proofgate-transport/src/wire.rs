@@ -12,6 +12,8 @@ use crate::{Rpc, inbox::Inbox};
 
 /// The ALPN name of a request to relay a connection, and the path under which it is authorized.
 pub(crate) const RELAY_PROTOCOL: &str = "proofgate-relay";
+/// The ALPN name of HTTP/2 on a connection of [`BulkClients`](crate::BulkClients).
+pub(crate) const BULK_PROTOCOL: &[u8] = b"proofgate-bulk";
 pub(crate) const CONTENT_TYPE: HeaderValue = HeaderValue::from_static("application/grpc+proto");
 /// The version of the protocol that this release implements, and the minimum for a bank or an operator.
 pub const PROTOCOL_VERSION: u32 = 4;
@@ -141,12 +143,14 @@ impl MessageReader {
         }
     }
 
-    /// Reads all further bytes from `inbox`, and returns the stream with which the caller fills that.
-    pub fn attach_inbox(&mut self, inbox: Arc<Inbox>) -> RecvStream {
-        match std::mem::replace(&mut self.source, FrameSource::Inbox(inbox)) {
-            FrameSource::Stream(stream) => stream,
-            FrameSource::Inbox(_) => panic!("the reader has two inboxes"),
-        }
+    /// Reads all further bytes through an inbox, which it returns.
+    pub fn attach_inbox(self) -> (Self, Arc<Inbox>) {
+        let inbox = match self.source {
+            FrameSource::Stream(stream) => Inbox::new(stream),
+            FrameSource::Inbox(inbox) => inbox,
+        };
+        let source = FrameSource::Inbox(inbox.clone());
+        (Self { source, ..self }, inbox)
     }
 
     async fn receive_frame(&mut self) -> Result<Option<Bytes>, Status> {

@@ -219,10 +219,6 @@ impl Receiver {
                 Err(mismatch) => break Err(mismatch),
             }
             (bodies.resources).update_write_rate(block_end - credit.written_bytes as usize);
-            if block_end < length {
-                // The copy takes the block while it is in the cache, and other tasks of this thread get their turn.
-                tokio::task::yield_now().await;
-            }
         };
         writer.assembler = None;
         match projection {

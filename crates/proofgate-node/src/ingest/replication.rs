@@ -21,19 +21,16 @@ use proofgate_dataplane::body::{
     send_body,
 };
 use proofgate_proto::upload::{Upload, UploadStatus};
-use proofgate_transport::{Client, Code, Endpoint, Status};
+use proofgate_transport::{BulkClients, Code, Endpoint, Status};
 use tokio::time::Instant;
 
 use super::{Ingest, reports::SignedReports};
 use crate::{leader_connection::ReceivedView, node::Node};
 
-/// One TCP connection moves its send buffer, 4 MB by default, per round trip, and one core decrypts it.
-const CONNECTIONS_PER_PARTNER: usize = 4;
-
 /// The connections to other holders, and what this node has seen of them.
 pub(super) struct PartnerLinks {
     /// Large bodies have their own connections, so that no other call waits behind them.
-    bulk_clients: Vec<Client>,
+    bulk_clients: BulkClients,
     pub state: Mutex<Partners>,
     /// Each copy in progress holds a clone of its partner's token.
     tokens: Mutex<HashMap<Principal, Arc<()>>>,
@@ -41,9 +38,8 @@ pub(super) struct PartnerLinks {
 
 impl PartnerLinks {
     pub fn new(node: &Node) -> Self {
-        let create_client = |_| Client::new(&node.identity, node.config.proxy.as_ref());
         Self {
-            bulk_clients: (0..CONNECTIONS_PER_PARTNER).map(create_client).collect(),
+            bulk_clients: BulkClients::new(&node.identity, node.config.proxy.as_ref()),
             state: Mutex::default(),
             tokens: Mutex::default(),
         }
@@ -82,9 +78,8 @@ impl CopyPlan {
     /// Returns the statements of the other holders.
     pub async fn send_copies(self) -> Result<Vec<StoredCopy>, Status> {
         let ingest = &self.ingest;
-        let connection_index = rand::random_range(0..CONNECTIONS_PER_PARTNER);
         let client = match self.bodies.get_body_length() > BLOCK_BYTES {
-            true => &ingest.partners.bulk_clients[connection_index],
+            true => &ingest.partners.bulk_clients.choose_client(),
             false => &ingest.node.client,
         };
         let partner_count = ingest.leader_connection.get_state().view.get_copy_count() - 1;

@@ -62,7 +62,7 @@ pub struct State {
     pub started_count: AtomicUsize,
     pub upload_results: Mutex<Vec<Result<Digest, Code>>>,
     pub revoked: Mutex<Option<Principal>>,
-    pub bank_task_runtime: Mutex<Option<String>>,
+    pub bank_task_runtimes: Mutex<Vec<String>>,
 }
 
 impl State {
@@ -217,7 +217,10 @@ pub fn start_server(identity: Identity, address: SocketAddr, limits: BankLimits)
     let state = Arc::new(State::default());
     let task_state = state.clone();
     let router = Router::new()
-        .add_bank_task(async move { *task_state.bank_task_runtime.lock() = Some(get_runtime_id()) })
+        .add_bank_task(move || {
+            let task_state = task_state.clone();
+            async move { task_state.bank_task_runtimes.lock().push(get_runtime_id()) }
+        })
         .route(&state, async |_, _, GetRuntimeId()| {
             Ok(get_runtime_id().into())
         })

@@ -135,16 +135,24 @@ async fn burst_past_the_stream_limit_is_refused_with_a_reason() {
     }
 }
 
-#[tokio::test]
-async fn bank_task_shares_the_runtime_of_banks_and_not_of_nodes() {
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn banks_and_bulk_connections_take_turns_on_the_runtimes_of_bank_tasks() {
     let (consortium, server) = start_default_server();
-    wait_until(|| server.state.bank_task_runtime.lock().is_some()).await;
-    for (principal, is_shared) in [(BANK, true), (NODE, false)] {
-        let client = consortium.create_client(principal);
+    wait_until(|| server.state.bank_task_runtimes.lock().len() == 2).await;
+    let find_runtime = async |client: proofgate_transport::Client| {
         let runtime = server.call(&client, GetRuntimeId()).await.unwrap();
-        assert_eq!(
-            *server.state.bank_task_runtime.lock() == String::from_utf8(runtime.into()).ok(),
-            is_shared
-        );
+        (server.state.bank_task_runtimes.lock().iter()).position(|it| it.as_bytes() == runtime)
+    };
+    assert_eq!(find_runtime(consortium.create_client(NODE)).await, None);
+    let identity = consortium.issue_identity(NODE);
+    let create_bulk_client =
+        || proofgate_transport::BulkClients::new(&identity, None).choose_client();
+    for clients in [
+        [BANK; 2].map(|it| consortium.create_client(it)),
+        [(); 2].map(|()| create_bulk_client()),
+    ] {
+        let mut indices = futures::future::join_all(clients.map(find_runtime)).await;
+        indices.sort();
+        assert_eq!(indices, [Some(0), Some(1)]);
     }
 }
