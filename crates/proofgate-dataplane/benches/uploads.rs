@@ -198,6 +198,10 @@ async fn run_banks() {
         join_all((0..bank_count).map(send_bodies)).await;
         let count = f64::from(BODY_COUNT);
         println!(
+            "mapping the memory took {:.1} ms per body",
+            initial_ms[1] / count
+        );
+        println!(
             "{bank_count} banks: {:.0} bodies/s; CPU per body {:.1} ms at the node and {:.1} ms at its partner",
             count / start.elapsed().as_secs_f64(),
             (read_cpu_ms(&node) - initial_ms[0]) / count,

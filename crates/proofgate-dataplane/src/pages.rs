@@ -1,20 +1,25 @@
 //! The memory of bodies: it is counted against a limit, and whole blocks are reused.
 //!
-//! A pooled buffer needs no zeroing and causes no page faults: `journal/bodies-in-memory.md`.
+//! A pooled block needs no zeroing and causes no page faults, and huge pages make its first use cheap:
+//! `journal/bodies-in-memory.md`.
 
 use std::{
     ops::{Deref, DerefMut},
+    slice,
     sync::Arc,
 };
 
+use memmap2::{MmapMut, MmapRaw};
 use parking_lot::Mutex;
 use proofgate_core::flow::BLOCK_BYTES;
 use tokio::sync::Notify;
 
 /// Direct I/O needs offsets, lengths and addresses that are multiples of this.
 pub(crate) const PAGE_BYTES: usize = 4_096;
-/// The most blocks that one [`PagePool::resize_spare`] allocates.
-const RESIZE_STEP_BLOCKS: usize = 64;
+/// Blocks are mapped and unmapped in slabs of one huge page.
+const SLAB_BYTES: usize = 2 << 20;
+/// The most slabs that one [`PagePool::resize_spare`] maps.
+const RESIZE_STEP_SLABS: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct PagePool {
@@ -28,7 +33,16 @@ struct State {
     used_bytes: usize,
     limit_bytes: usize,
     /// A stack, so that the next block is the likeliest to be in a cache.
-    spare_blocks: Vec<Vec<u8>>,
+    spare_blocks: Vec<Block>,
+}
+
+/// The only handle of [`BLOCK_BYTES`] of a slab, from an offset on.
+struct Block(Arc<MmapRaw>, usize);
+
+enum Storage {
+    Block(Block),
+    /// The pages begin at the first aligned address.
+    Heap(Vec<u8>),
 }
 
 /// Counts as used memory until it is dropped.
@@ -36,8 +50,7 @@ pub(crate) struct Charge(Arc<PagePool>, usize);
 
 /// Whole pages at an aligned address.
 pub(crate) struct Pages {
-    storage: Vec<u8>,
-    start: usize,
+    storage: Storage,
     charge: Charge,
 }
 
@@ -50,16 +63,33 @@ impl PagePool {
     /// Returns at least `length` bytes, which is at most a block, even beyond the limit. They may hold the bytes of
     /// their previous use.
     pub fn take_pages(self: &Arc<Self>, length: usize) -> Pages {
-        let (length, spare) = match length > BLOCK_BYTES / 2 {
-            true => (BLOCK_BYTES, self.state.lock().spare_blocks.pop()),
-            false => (length.next_multiple_of(PAGE_BYTES), None),
-        };
-        let storage = spare.unwrap_or_else(|| vec![0; length + PAGE_BYTES]);
-        Pages {
-            start: storage.as_ptr().align_offset(PAGE_BYTES),
-            storage,
-            charge: self.charge_bytes(length),
+        if length <= BLOCK_BYTES / 2 {
+            let length = length.next_multiple_of(PAGE_BYTES);
+            return Pages {
+                storage: Storage::Heap(vec![0; length + PAGE_BYTES]),
+                charge: self.charge_bytes(length),
+            };
         }
+        let block = loop {
+            if let Some(block) = self.state.lock().spare_blocks.pop() {
+                break block;
+            }
+            self.add_slab();
+        };
+        Pages {
+            storage: Storage::Block(block),
+            charge: self.charge_bytes(BLOCK_BYTES),
+        }
+    }
+
+    fn add_slab(&self) {
+        let mut slab = MmapMut::map_anon(SLAB_BYTES).expect("cannot map memory for bodies");
+        #[cfg(target_os = "linux")]
+        let _ = slab.advise(memmap2::Advice::HugePage);
+        (slab.iter_mut().step_by(PAGE_BYTES)).for_each(|byte| *byte = 1);
+        let slab = Arc::new(MmapRaw::from(slab));
+        let blocks = (0..SLAB_BYTES).step_by(BLOCK_BYTES);
+        (self.state.lock().spare_blocks).extend(blocks.map(|offset| Block(slab.clone(), offset)));
     }
 
     /// Returns the used and the spare bytes, and the limit.
@@ -79,21 +109,29 @@ impl PagePool {
         self.released.notify_waiters();
     }
 
-    /// Frees or allocates spare blocks, so that they and the used memory approach `total_bytes`. Returns whether
-    /// further blocks are missing.
+    /// Unmaps or maps slabs, so that the spare and the used memory approach `total_bytes`. Returns whether further
+    /// slabs are missing.
     pub fn resize_spare(&self, total_bytes: usize) -> bool {
+        const SLAB_BLOCK_COUNT: usize = SLAB_BYTES / BLOCK_BYTES;
         let mut state = self.state.lock();
         let expected_count = total_bytes.saturating_sub(state.used_bytes) / BLOCK_BYTES;
-        let kept_count = expected_count.min(state.spare_blocks.len());
-        let _excess = state.spare_blocks.split_off(kept_count);
-        drop(state);
-        let missing_count = expected_count - kept_count;
-        for _ in 0..missing_count.min(RESIZE_STEP_BLOCKS) {
-            // Unlike zeros, this maps every page.
-            let block = vec![1; BLOCK_BYTES + PAGE_BYTES];
-            self.state.lock().spare_blocks.push(block);
+        let spare = &mut state.spare_blocks;
+        let missing_count = expected_count.saturating_sub(spare.len()) / SLAB_BLOCK_COUNT;
+        let excess_count = spare.len().saturating_sub(expected_count) / SLAB_BLOCK_COUNT;
+        let mut unmapped = Vec::new();
+        if excess_count > 0 {
+            // The next bodies then fill one slab after another, so that their end frees whole slabs.
+            spare.sort_unstable_by_key(|block| block.0.as_ptr());
+            let slabs = spare.chunk_by(|first, second| Arc::ptr_eq(&first.0, &second.0));
+            let unused = slabs.filter(|blocks| blocks.len() == SLAB_BLOCK_COUNT);
+            unmapped.extend(unused.take(excess_count).map(|blocks| blocks[0].0.clone()));
+            spare.retain(|block| {
+                (unmapped.binary_search_by_key(&block.0.as_ptr(), |it| it.as_ptr())).is_err()
+            });
         }
-        missing_count > RESIZE_STEP_BLOCKS
+        drop(state);
+        (0..missing_count.min(RESIZE_STEP_SLABS)).for_each(|_| self.add_slab());
+        missing_count > RESIZE_STEP_SLABS
     }
 }
 
@@ -108,24 +146,44 @@ impl Drop for Charge {
 
 impl Drop for Pages {
     fn drop(&mut self) {
-        if self.charge.1 == BLOCK_BYTES {
-            let storage = std::mem::take(&mut self.storage);
-            self.charge.0.state.lock().spare_blocks.push(storage);
+        if let Storage::Block(block) =
+            std::mem::replace(&mut self.storage, Storage::Heap(Vec::new()))
+        {
+            self.charge.0.state.lock().spare_blocks.push(block);
         }
     }
 }
 
+#[allow(unsafe_code)]
 impl Deref for Pages {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.storage[self.start..][..self.charge.1]
+        match &self.storage {
+            // SAFETY: the block keeps its slab mapped, and no other block overlaps it.
+            Storage::Block(Block(slab, offset)) => unsafe {
+                slice::from_raw_parts(slab.as_ptr().add(*offset), BLOCK_BYTES)
+            },
+            Storage::Heap(bytes) => {
+                &bytes[bytes.as_ptr().align_offset(PAGE_BYTES)..][..self.charge.1]
+            }
+        }
     }
 }
 
+#[allow(unsafe_code)]
 impl DerefMut for Pages {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.storage[self.start..][..self.charge.1]
+        match &mut self.storage {
+            // SAFETY: as in `deref`, and the block is borrowed exclusively.
+            Storage::Block(Block(slab, offset)) => unsafe {
+                slice::from_raw_parts_mut(slab.as_mut_ptr().add(*offset), BLOCK_BYTES)
+            },
+            Storage::Heap(bytes) => {
+                let start = bytes.as_ptr().align_offset(PAGE_BYTES);
+                &mut bytes[start..][..self.charge.1]
+            }
+        }
     }
 }
 
@@ -158,10 +216,11 @@ mod tests {
     #[test]
     fn spare_blocks_fill_the_difference_between_the_used_and_the_total_memory() {
         let pool = Arc::<PagePool>::default();
-        let _used = pool.take_pages(BLOCK_BYTES);
-        for (total_count, spare_count) in [(100, 99), (10, 9), (0, 0)] {
+        let mut used = pool.take_pages(BLOCK_BYTES);
+        for (total_count, spare_count) in [(400, 399), (20, 23), (0, 7)] {
             while pool.resize_spare(total_count * BLOCK_BYTES) {}
             assert_eq!(pool.get_usage()[1], spare_count * BLOCK_BYTES);
+            used.fill(7);
         }
     }
 }
