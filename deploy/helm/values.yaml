@@ -9,7 +9,7 @@ imagePullSecrets: []
 #   config: further keys of the node's configuration file
 #
 # coordinator-1: { address: "coordinator.bank-a.example:443" }
-# ingest-1: { address: "ingest.bank-a.example:443", dataSize: 200Gi }
+# ingest-1: { address: "ingest.bank-a.example:443", resources: { limits: { memory: 16Gi } } }
 # verifier-1: { config: { verifier_threads: 4 } }
 nodes: {}
 
