@@ -4,11 +4,16 @@ use std::{
     fs::{self, File},
     io::{self, Write},
     path::Path,
+    sync::atomic::AtomicU64,
 };
 
 use proofgate_core::timeouts::RETRY_DELAY;
 
 const TEMPORARY_PREFIX: &str = ".partial-";
+
+/// The bytes of log records, and of folds, that this process has synced for all tasks.
+pub(crate) static SYNCED_LOG_BYTES: AtomicU64 = AtomicU64::new(0);
+pub(crate) static SYNCED_FOLD_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// Replaces the file at `path` with `parts`, atomically and durably. Only the owner can read it.
 pub(crate) fn write_durably(path: &Path, parts: &[&[u8]]) -> io::Result<()> {

@@ -1,6 +1,10 @@
 //! Makes folds durable on this coordinator, and deletes superseded ones.
 
-use std::{convert::Infallible, io, sync::Arc};
+use std::{
+    convert::Infallible,
+    io,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -12,7 +16,7 @@ use proofgate_core::{
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 
 use super::{blobs::BlobStore, fold_index};
-use crate::{failpoint, node::run_blocking, raft::Replica};
+use crate::{failpoint, files::SYNCED_FOLD_BYTES, node::run_blocking, raft::Replica};
 
 pub(super) struct FoldFiles {
     replica: Arc<Replica>,
@@ -144,6 +148,7 @@ impl FoldFiles {
         if written.is_err() || listed.is_err() {
             return Err(FoldError::NoMajority);
         }
+        SYNCED_FOLD_BYTES.fetch_add(fold.masked_sum.length, Relaxed);
         failpoint::trigger("fold_stored");
         self.known.send_modify(|known| {
             (known.iter_mut()).for_each(|it| it.is_synced |= it.checked == checked);

@@ -87,7 +87,7 @@ impl Ingest {
             .ingest
             .iter()
             .filter(|it| it.endpoint.principal.role == Role::Ingest);
-        let node_count = (dedicated.count()).max(view.to_placement().list_nodes().count());
+        let node_count = (dedicated.count()).max(view.placement.ring.len());
         let totals = state.rounds.iter().map(|(&task, round)| {
             // Only whole blocks are pooled.
             let length = Body::get_length(&round.context.parameters) / BLOCK_BYTES * BLOCK_BYTES;

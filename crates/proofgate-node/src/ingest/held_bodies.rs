@@ -4,7 +4,7 @@
 
 use std::{collections::HashSet, convert::Infallible, sync::Arc};
 
-use proofgate_core::{RoundId, SubmissionId, timeouts::LEADER_CHANGE_TIMEOUT};
+use proofgate_core::{RoundId, SubmissionId};
 use proofgate_transport::{Peer, Status};
 
 use super::Ingest;
@@ -46,8 +46,8 @@ impl Ingest {
 
     async fn compare_held_bodies(&self, round: RoundId) -> Result<(), Status> {
         let bodies = self.open_round(round).await?;
-        let held =
-            (self.leader_connection).call_leader(ListHeldBodies(round), LEADER_CHANGE_TIMEOUT);
+        let held = (self.leader_connection)
+            .call_leader(ListHeldBodies(round), self.get_leader_change_timeout());
         let mut lost = Vec::new();
         for (id, is_settled) in held.await? {
             if !bodies.contains(id) {

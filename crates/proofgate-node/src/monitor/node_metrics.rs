@@ -1,6 +1,6 @@
 //! The metrics of a node's process, its disk and its traffic.
 
-use std::time::SystemTime;
+use std::{sync::atomic::Ordering::Relaxed, time::SystemTime};
 
 use prometheus_client::{
     metrics::{
@@ -13,6 +13,7 @@ use prometheus_client::{
 use proofgate_transport::PeerGroup;
 
 use super::Monitor;
+use crate::files::{SYNCED_FOLD_BYTES, SYNCED_LOG_BYTES};
 
 /// The file system of the data directory.
 #[derive(Clone, Copy)]
@@ -90,6 +91,19 @@ impl Monitor {
                     usage.limit_bytes as f64,
                 ),
             ],
+        );
+        let synced = Family::<_, Counter>::default();
+        for (kind, byte_count) in [
+            ("log", SYNCED_LOG_BYTES.load(Relaxed)),
+            ("fold", SYNCED_FOLD_BYTES.load(Relaxed)),
+            ("proof", usage.synced_bytes),
+        ] {
+            synced.get_or_create(&[("kind", kind)]).inc_by(byte_count);
+        }
+        registry.register(
+            "receipt_synced_bytes",
+            "Bytes whose sync a receipt waits for",
+            synced,
         );
         let help = "Bytes of bodies written to the disk for lack of memory";
         registry.register(

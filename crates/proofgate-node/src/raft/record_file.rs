@@ -8,13 +8,14 @@ use std::{
     io,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
+    sync::atomic::Ordering::Relaxed,
 };
 
 use bytes::Bytes;
 use proofgate_core::Digest;
 
 use super::write_counter::verify_checksum;
-use crate::files::{is_disk_full, retry_while_full, write_durably};
+use crate::files::{SYNCED_LOG_BYTES, is_disk_full, retry_while_full, write_durably};
 
 /// The file grows by this many pages of zeros at a time, so that most syncs write no file metadata.
 /// Each page has its own write: after one large write, Linux caches and dirties them as one folio.
@@ -100,6 +101,7 @@ impl RecordFile {
             }
         }
         self.file.sync_data()?;
+        SYNCED_LOG_BYTES.fetch_add(record.len() as u64, Relaxed);
         // A deleted file still takes writes and syncs. Some file systems report no links for any file.
         if self.file.metadata()?.nlink() == 0 && !self.path.try_exists()? {
             let message = format!("{} was deleted while in use", self.path.display());

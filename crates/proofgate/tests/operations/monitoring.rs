@@ -112,6 +112,13 @@ async fn metrics_and_health_checks_follow_the_cluster() {
         .unwrap();
     let body_length = proofgate_core::Body::get_length(&context.parameters);
     assert_eq!(sum_series("upload_bytes_total"), body_length as f64);
+    let sum_synced = |kind| sum_series(&format!(r#"receipt_synced_bytes_total{{kind="{kind}"}}"#));
+    wait_until("a synced fold", async || sum_synced("fold") > 0.0).await;
+    assert!(sum_synced("log") > 0.0);
+    assert_eq!(
+        (sum_synced("proof"), sum_series("body_spilled_bytes_total")),
+        (0.0, 0.0)
+    );
     let from_banks =
         r#"traffic_bytes_total{direction="received",peer="bank",peer_site="",scope="client"}"#;
     assert!(sum_series(from_banks) > body_length as f64);
