@@ -7,7 +7,7 @@ use proofgate_node::NodeConfig;
 
 use crate::{
     output::print_line,
-    runtime::{run_node, run_single_threaded},
+    runtime::{MAX_NODE_WORKERS, MAX_VERIFIER_WORKERS, run_node, run_single_threaded},
 };
 
 #[derive(Subcommand)]
@@ -69,14 +69,21 @@ impl NodeCommand {
                 run_single_threaded(proofgate_node::suspend_coordinator(&options.config))?;
                 print_line("suspended; start the coordinator, and run `proofgate operator evict`")
             }
-            Self::Coordinator { options, .. } => {
-                run_node(proofgate_node::run_coordinator(&options.config))
-            }
-            Self::Ingest(options) => run_node(proofgate_node::run_ingest(&options.config)),
+            Self::Coordinator { options, .. } => run_node(
+                MAX_NODE_WORKERS,
+                proofgate_node::run_coordinator(&options.config),
+            ),
+            Self::Ingest(options) => run_node(
+                MAX_NODE_WORKERS,
+                proofgate_node::run_ingest(&options.config),
+            ),
             Self::Verifier {
                 options,
                 fallback: false,
-            } => run_node(proofgate_node::run_verifier(&options.config)),
+            } => run_node(
+                MAX_VERIFIER_WORKERS,
+                proofgate_node::run_verifier(&options.config),
+            ),
             Self::Verifier { fallback: true, .. } => {
                 run_single_threaded(proofgate_node::run_fallback_verifier())
             }

@@ -4,7 +4,9 @@ use anyhow::Context;
 use tokio::runtime::Builder;
 
 /// More workers cost wake-ups and memory, and gain no throughput: journal/service-speed.md.
-const MAX_NODE_WORKERS: usize = 4;
+pub const MAX_NODE_WORKERS: usize = 4;
+/// A verifier's messages take far less time than its proofs, and a second worker is woken for most of them.
+pub const MAX_VERIFIER_WORKERS: usize = 1;
 #[cfg(target_os = "linux")]
 const TIME_SLICE_NS: u64 = 100_000;
 
@@ -22,12 +24,15 @@ pub fn run_multi_threaded<T>(future: impl Future<Output = anyhow::Result<T>>) ->
 }
 
 /// Runs a node. Its worker threads only pass messages: proofs, sums and disks use the blocking pool.
-pub fn run_node(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+pub fn run_node(
+    max_worker_count: usize,
+    future: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
     #[cfg(target_os = "linux")]
     request_short_time_slices();
     let core_count = std::thread::available_parallelism()?.get();
     let mut builder = Builder::new_multi_thread();
-    builder.worker_threads(core_count.min(MAX_NODE_WORKERS));
+    builder.worker_threads(core_count.min(max_worker_count));
     run_future(builder, future)
 }
 
