@@ -101,11 +101,11 @@ impl Modulus {
         }
     }
 
-    /// Returns the inner products of `left` with each of `right`, which are at least as long, without reduction.
-    pub fn multiply_vectors<const N: usize>(self, left: &[u32], right: [&[u32]; N]) -> [u128; N] {
+    /// Returns the inner product without reduction. `right` is at least as long as `left`.
+    pub fn multiply_vectors(self, left: &[u32], right: &[u32]) -> u128 {
         match u64::from(self.value).pow(2).checked_mul(left.len() as u64) {
-            Some(_) => multiply_residues::<false, N>(left, right),
-            None => multiply_residues::<true, N>(left, right),
+            Some(_) => multiply_residues::<false>(left, right),
+            None => multiply_residues::<true>(left, right),
         }
     }
 
@@ -207,37 +207,21 @@ fn subtract_residues(sums: &mut [u32], terms: &[u32], modulus: u32) {
 
 /// Each 64-bit lane multiplies two residues. If the sum may overflow, that of the high halves recovers it.
 #[multiversion(targets = "simd")]
-fn multiply_residues<const MAY_OVERFLOW: bool, const N: usize>(
-    left: &[u32],
-    right: [&[u32]; N],
-) -> [u128; N] {
-    // A closure would not be inlined here, and its slices would need a bounds check in each iteration.
-    let (left_pairs, last) = left.as_chunks::<2>();
-    let (mut right_pairs, mut wrapped, mut high) = ([left_pairs; N], [0; N], [0; N]);
-    for vector in 0..N {
-        right_pairs[vector] = &right[vector].as_chunks::<2>().0[..left_pairs.len()];
-        if let [last] = *last {
-            wrapped[vector] = u64::from(last) * u64::from(right[vector][left.len() - 1]);
-            high[vector] = wrapped[vector] >> 32;
-        }
+fn multiply_residues<const MAY_OVERFLOW: bool>(left: &[u32], right: &[u32]) -> u128 {
+    let ((left_pairs, last), right_pairs) = (left.as_chunks::<2>(), right.as_chunks::<2>().0);
+    let mut wrapped = last.first().map_or(0, |&last| {
+        u64::from(last) * u64::from(right[left.len() - 1])
+    });
+    let mut high = wrapped >> 32;
+    for (&left, &right) in left_pairs.iter().zip(right_pairs) {
+        let [left, right]: [u64; 2] = [bytemuck::cast(left), bytemuck::cast(right)];
+        let low_product = (left & 0xffff_ffff).wrapping_mul(right & 0xffff_ffff);
+        let products = low_product.wrapping_add((left >> 32).wrapping_mul(right >> 32));
+        wrapped = wrapped.wrapping_add(products);
+        high = high.wrapping_add(products >> 32);
     }
-    #[allow(clippy::needless_range_loop)]
-    for index in 0..left_pairs.len() {
-        let left: u64 = bytemuck::cast(left_pairs[index]);
-        for vector in 0..N {
-            let right: u64 = bytemuck::cast(right_pairs[vector][index]);
-            let low_product = (left & 0xffff_ffff).wrapping_mul(right & 0xffff_ffff);
-            let products = low_product.wrapping_add((left >> 32).wrapping_mul(right >> 32));
-            wrapped[vector] = wrapped[vector].wrapping_add(products);
-            high[vector] = high[vector].wrapping_add(products >> 32);
-        }
+    match MAY_OVERFLOW {
+        true => (u128::from(high) << 32) + u128::from(wrapped.wrapping_sub(high << 32)),
+        false => wrapped.into(),
     }
-    let mut sums = [0; N];
-    for (sum, (wrapped, high)) in sums.iter_mut().zip(wrapped.into_iter().zip(high)) {
-        *sum = match MAY_OVERFLOW {
-            true => (u128::from(high) << 32) + u128::from(wrapped.wrapping_sub(high << 32)),
-            false => wrapped.into(),
-        };
-    }
-    sums
 }

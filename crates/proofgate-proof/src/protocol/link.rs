@@ -16,8 +16,6 @@ pub const RESPONSE_BITS: u32 = 241;
 
 /// The rows that share one pass over the column factors. Their bytes stay in the second-level cache.
 const BAND_ROW_COUNT: usize = 8;
-/// The tests that share one pass over a chunk.
-const GROUP_LEN: usize = 4;
 
 /// The tensor `r_m`, whose entry at `(row, column)` is `rows[row] * columns[column]`.
 pub struct LinkTest {
@@ -111,32 +109,14 @@ impl LinkTests {
                     }
                     let chunk = &mut buffer[..end - start];
                     fill_chunk(start, chunk)?;
-                    let origin = (row, start - row * column_count);
-                    let count = self.add_products::<GROUP_LEN>(&mut sums, 0, chunk, origin);
-                    self.add_products::<1>(&mut sums, count, chunk, origin);
+                    for (sum, test) in sums.iter_mut().zip(&self.tests) {
+                        *sum += modulus
+                            .multiply_vectors(chunk, &test.columns[start - row * column_count..])
+                            * u128::from(test.rows[row]);
+                    }
                 }
             }
         }
         Ok(sums.into_iter().map(|sum| modulus.reduce(sum)).collect())
-    }
-
-    /// Adds the terms of `chunk`, which starts at `row` and `column`, to the sums of whole groups of `N`
-    /// tests from `first_test` on. Returns the number of those tests.
-    fn add_products<const N: usize>(
-        &self,
-        sums: &mut [u128],
-        first_test: usize,
-        chunk: &[u32],
-        (row, column): (usize, usize),
-    ) -> usize {
-        let groups = self.tests[first_test..].as_chunks::<N>().0;
-        for (tests, sums) in groups.iter().zip(sums[first_test..].chunks_mut(N)) {
-            let columns = tests.each_ref().map(|test| &test.columns[column..]);
-            let products = self.parameters.modulus.multiply_vectors(chunk, columns);
-            for ((sum, product), test) in sums.iter_mut().zip(products).zip(tests) {
-                *sum += product * u128::from(test.rows[row]);
-            }
-        }
-        groups.len() * N
     }
 }

@@ -208,11 +208,8 @@ fn residue_inner_product_is_exact_at_the_largest_values() {
         let largest = modulus.value - 1;
         for len in [0, 1, 2, 4, 5, 33, 256, 257, CHUNK_LEN] {
             assert_eq!(
-                modulus.multiply_vectors(
-                    &vec![largest; len],
-                    [&[largest; CHUNK_LEN], &[1; CHUNK_LEN]]
-                ),
-                [2, 1].map(|exponent| len as u128 * u128::from(largest).pow(exponent))
+                modulus.multiply_vectors(&vec![largest; len], &[largest; CHUNK_LEN]),
+                len as u128 * u128::from(largest).pow(2)
             );
         }
     }
