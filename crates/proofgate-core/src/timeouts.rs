@@ -78,7 +78,7 @@ pub const CLOCK_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 /// The mean time between the batches of one step of a node, under load.
 pub const BATCH_INTERVAL: Duration = Duration::from_millis(4);
 /// The mean time between the read barriers of a coordinator, under load.
-pub const READ_INTERVAL: Duration = Duration::from_millis(12);
+pub const READ_INTERVAL: Duration = Duration::from_millis(40);
 /// The most submissions in one batch of a node.
 pub const MAX_BATCH_SUBMISSIONS: usize = 64;
 /// A verifier's poll for proofs returns empty after this long.
@@ -100,7 +100,7 @@ pub const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A signer seals rounds again if the eviction that asked it not to is silent for this long.
 pub const SEAL_LIMIT_TIMEOUT: Duration = EVICTION_ABSENCE_TIMEOUT.saturating_mul(2);
 
-const MAX_VERIFICATION_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_VERIFICATION_INTERVAL: Duration = Duration::from_millis(240);
 /// The least rate, in bytes of bodies per second, at which a verifier or a key holder works.
 const MIN_CHECK_RATE: f64 = 200e6;
 const BASE_FINISH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -215,15 +215,13 @@ impl Timeouts {
     ) -> Duration {
         /// At this interval, the shared multiplication takes about 5% of a core.
         const INTERVAL_PER_GENERATOR: Duration = Duration::from_micros(32);
-        /// Three times the rate of a bank with 100 Mbit/s, in bytes per second.
-        const UPLOAD_RATE: f64 = 37.5e6;
-        // The mean wait is half of this: a small part of a receipt, which takes the upload and seven round trips.
-        let latency_limit =
-            self.round_trip / 2 + Duration::from_secs_f64(body_length as f64 / UPLOAD_RATE);
-        (INTERVAL_PER_GENERATOR * generator_count as u32)
-            .min(latency_limit)
-            // From the deadline on, every bank waits for the last verdict. A view is a tick and a heartbeat old.
-            .min(remaining.saturating_sub(TICK_INTERVAL + HEARTBEAT_INTERVAL))
+        /// At this fraction of it, the multiplication takes one core, and more batches would only delay each other.
+        const MIN_INTERVAL_DIVISOR: u32 = 20;
+        let interval = INTERVAL_PER_GENERATOR * generator_count as u32;
+        // The mean wait is half of this: a small part of a receipt, which takes the upload and several round trips.
+        let latency_limit = self.round_trip / 2 + compute_upload_time(body_length) / 2;
+        (interval.min(latency_limit).min(compute_slack(remaining)))
+            .max(interval / MIN_INTERVAL_DIVISOR)
             .clamp(BATCH_INTERVAL, MAX_VERIFICATION_INTERVAL)
     }
 
@@ -368,10 +366,28 @@ pub fn count_batch_submissions(body_length: usize) -> usize {
     (MAX_BODY_BYTES / body_length).clamp(1, MAX_BATCH_SUBMISSIONS)
 }
 
+/// Returns the time in which a bank with 100 Mbit/s uploads `body_length` bytes.
+fn compute_upload_time(body_length: usize) -> Duration {
+    Duration::from_secs_f64(body_length as f64 / 12.5e6)
+}
+
+/// Returns the longest wait for a fuller batch that ends before the deadline, from which on every bank waits for
+/// the last submission. `remaining` may be a tick and a heartbeat old.
+fn compute_slack(remaining: Duration) -> Duration {
+    remaining.saturating_sub(TICK_INTERVAL + HEARTBEAT_INTERVAL)
+}
+
 /// Returns the mean time between the log entries that carry submissions, under load and while a round is open.
-/// Each entry costs every coordinator two syncs, and a receipt waits for one and a half intervals.
-pub fn compute_entry_interval(commit_duration: Duration) -> Duration {
-    (commit_duration / 2).clamp(Duration::from_millis(6), Duration::from_millis(12))
+/// Each entry costs every coordinator two syncs and two calls, and a receipt waits for about two intervals.
+pub fn compute_entry_interval(
+    commit_duration: Duration,
+    body_length: usize,
+    remaining: Duration,
+) -> Duration {
+    let latency_limit = (compute_upload_time(body_length) / 12).min(TICK_INTERVAL / 4);
+    (commit_duration / 2)
+        .clamp(Duration::from_millis(6), Duration::from_millis(12))
+        .max(latency_limit.min(compute_slack(remaining)))
 }
 
 /// Returns the time after which a batch of proofs counts as hung: over 300 times what it needs on a free core.
@@ -397,18 +413,34 @@ mod tests {
         for (round_trip_ms, generator_count, body_length, remaining, expected_ms) in [
             (0, 256, 55_000, hour, 4),
             (200, 256, 55_000, hour, 8),
-            (0, 4_096, 750_000, hour, 20),
-            (200, 4_096, 750_000, hour, 120),
-            (0, 8_192, 6_000_000, hour, 160),
-            (500, 65_536, 200_000_000, hour, 200),
+            (0, 4_096, 750_000, hour, 30),
+            (200, 4_096, 750_000, hour, 130),
+            (0, 8_192, 6_000_000, hour, 240),
+            (500, 65_536, 200_000_000, hour, 240),
             (0, 8_192, 6_000_000, Duration::from_millis(350), 50),
-            (0, 8_192, 6_000_000, Duration::ZERO, 4),
+            (0, 8_192, 6_000_000, Duration::ZERO, 13),
+            (0, 256, 55_000, Duration::ZERO, 4),
         ] {
             let timeouts = Timeouts::from_round_trip_ms(round_trip_ms);
             let interval =
                 timeouts.compute_verification_interval(generator_count, body_length, remaining);
             assert_eq!(interval.as_millis(), expected_ms);
             assert!(interval * 4 < timeouts.compute_verdict_timeout(body_length));
+        }
+    }
+
+    #[test]
+    fn entries_of_large_bodies_are_further_apart_until_the_deadline_is_near() {
+        for (commit_ms, body_length, remaining_ms, expected_ms) in [
+            (2, 55_000, 60_000, 6),
+            (200, 750_000, 60_000, 12),
+            (2, 6_000_000, 60_000, 40),
+            (2, 60_000_000, 60_000, 50),
+            (2, 6_000_000, 300, 6),
+        ] {
+            let [commit, remaining] = [commit_ms, remaining_ms].map(Duration::from_millis);
+            let interval = compute_entry_interval(commit, body_length, remaining);
+            assert_eq!(interval.as_millis(), expected_ms);
         }
     }
 

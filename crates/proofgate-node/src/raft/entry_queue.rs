@@ -7,6 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
+    Body,
     decision::{AcceptanceQueue, SubmissionBatch},
     encoding::count_bytes,
     state::{Command, Phase},
@@ -44,8 +45,12 @@ pub(super) fn start_entry_queue(
     let commit_duration = Arc::<Mutex<Duration>>::default();
     let latest_duration = commit_duration.clone();
     // After the deadline, every bank waits for the last entries.
-    let get_interval = move || match applied.read().round.as_ref().map(|round| round.phase) {
-        Some(Phase::Open) => compute_entry_interval(*latest_duration.lock()),
+    let get_interval = move || match &applied.read().round {
+        Some(round) if round.phase == Phase::Open => compute_entry_interval(
+            *latest_duration.lock(),
+            Body::get_length(&round.to_context().parameters),
+            Duration::from_millis(round.clock.get_remaining_ms()),
+        ),
         _ => BATCH_INTERVAL / 2,
     };
     let commit = move |proposals: Vec<Vec<_>>| {
