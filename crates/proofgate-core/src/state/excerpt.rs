@@ -42,14 +42,20 @@ pub fn select_excerpt(
         select(recent)?;
     }
     // A plan depends on the latest publication of its model, and on whether the warm-up has ended.
+    // The rounds that a rollback skips are selected too, since their hashes bind its source to `round`.
     let (mut ancestor, mut publication_count) = (round.saturating_sub(1), 0);
-    while ancestor > 0 && publication_count < WARM_UP_ROUND_COUNT {
-        let certificate = select(ancestor)?;
-        publication_count += u64::from(certificate.get_publication().is_some());
-        ancestor = match certificate.get_replacement() {
-            Some(replacement) => replacement.source_round.unwrap_or(0).min(ancestor - 1),
-            None => ancestor - 1,
-        };
+    for earlier in (1..round).rev() {
+        if ancestor == 0 || publication_count == WARM_UP_ROUND_COUNT {
+            break;
+        }
+        let certificate = select(earlier)?;
+        if earlier == ancestor {
+            publication_count += u64::from(certificate.get_publication().is_some());
+            ancestor = match certificate.get_replacement() {
+                Some(replacement) => replacement.source_round.unwrap_or(0).min(ancestor - 1),
+                None => ancestor - 1,
+            };
+        }
     }
     // An order for a replacement is due until a certificate has carried out it or a later one.
     for (order_index, order) in (0..).zip(orders) {

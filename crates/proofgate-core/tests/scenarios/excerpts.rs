@@ -105,3 +105,21 @@ fn excerpt_is_short_and_needs_each_of_its_certificates() {
         assert_eq!(select_excerpt(&orders, &incomplete, round), Err(expected));
     }
 }
+
+#[test]
+fn excerpt_after_a_rollback_has_no_gap_back_to_its_source() {
+    let (orders, whole) = create_history(0);
+    let rollbacks = Vec::from_iter(whole.iter().filter_map(|signed| {
+        let (round, source_round) = (
+            signed.statement.round,
+            signed.statement.get_replacement()?.source_round?,
+        );
+        (source_round > 0 && source_round + 200 < round && round < 2_000)
+            .then_some((source_round, round + 1))
+    }));
+    assert_ne!(rollbacks, []);
+    for (source_round, round) in rollbacks {
+        let excerpt = select_excerpt(&orders, &whole, round).unwrap();
+        assert!(excerpt.ends_with(&whole[source_round as usize - 1..round as usize]));
+    }
+}
