@@ -25,3 +25,8 @@ A body that the service has lost is still awaited for half a round, whatever its
 ## False stalls
 
 A dead upload raised `round_stalled` after 10 s, because the wait for it is no progress. A lease ends such a wait, so the alarm now ignores waits for banks. `leases.rs` asserts that no alarm is raised.
+
+## A regression: closed uploads under a new leader
+
+A node listed an upload only while its connection was open. So a new leader did not know that closed ones had fallen silent together, and gave their banks 15 s instead of the window. Nodes now list a closed, unfinished upload with the time since its last
+byte until its round ends, which also tells it from uploads that died apart. Carrying the outage in the view would fail if the leader died before it had found it. A node that restarts forgets its list; its banks then get the time of any silent bank, from that restart.

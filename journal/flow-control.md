@@ -87,8 +87,7 @@ In the simulation, 500 random seeds refused no live bank and sent at most 1.1 ti
 
 First the misses above, and `bad_day.toml` on real machines, which was not run. Then, in this order:
 
-1. **One failure detector.** A pure function in `proofgate_core::flow` from heartbeats to healthy, degraded, down or unknown, for storing, voting and serving. The view carries its result in place of `is_slow`, `is_drained`, `is_log_stuck`, `is_unreadable` and the raw delays, so that nodes stop deriving the placement themselves.
-   Capacity is the better input: it is a rate, it outlasts the node's removal, and it needs no median of delays. Weight the ring by it, and let a node send *waiting* uploads to one without a backlog, which wastes no byte. Ejection is then only for the uploads in progress at a very slow node.
+1. **One failure detector.** [Done](failure-detector.md), without capacities.
 2. **Folds fail on silence, not on duration.** The first two folds of an overload still time out, before the scheduler has a measured duration. `LEADER_CHANGE_TIMEOUT` in the ingest role should follow the measured commit.
 3. **One upload at a time.** A call now sends nothing before its credit, so a hedge is already a query for the offset. What is left: delete `awaits_credit` and `omits_eager_bytes` for banks; let a bank's progressing call keep its body against a newer one, as it does against a copy (`TAKEOVER_TIMEOUT`), while the newer gets statuses (`is_stuck` must not count that wait);
    then delete `upload.lock`. Replace leads and rate samples by one watchdog that moves on neither progress nor a wait.

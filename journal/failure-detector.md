@@ -1,0 +1,44 @@
+# One failure detector
+
+## Problem
+
+Four mechanisms judged a node: three stages of silence, a median of the coordinators' poll delays, a blame of late copies that every node repeated from raw delays in the view, and each holder's own test for an outlier among its partners.
+Their results were ten flags, whose meanings overlapped: `is_drained` had four causes, and `is_slow` three. In the [overload simulation](flow-control.md#the-simulation), a site at 3% cost 7.0 s against 1.0 s dead, and overloaded CPUs moved bodies onto coordinators.
+
+## Design
+
+`detector::assess_nodes` maps observations to a health for voting, storing and serving, and to the placement. A table gives each cause its effect. One function blames late paths, for polls and for transfers alike.
+A copy moves only when the view has ejected its partner, so the holders have no detector of their own. The simulation runs all of it, and now the test transfers too.
+
+## What tells slow from busy
+
+Each row adds to the one above. Cells are from sweeps of the simulation: a site at 1% to 80% of its rate with three seeds, and uniform overloads of 1.25 to 10 times with two.
+
+| Rule for storing | Slow site | Uniform overload |
+|---|---|---|
+| Late copies and test transfers, unless most nodes are saturated and the node has half of their capacity | Within 2 s of dead when lightly loaded, but up to 19.2 s against 12.3 s in an overload: the other copies were late too, so the slow node kept returning | With three ingest nodes, **up to 345 honest banks refused** |
+| Late copies lower the sender's admission limit; once most nodes are saturated, only capacities count | Up to 17.3 s against 13.6 s | No refusal. But a capacity that was measured while the rate was still rising kept a healthy node out for 30 s: efficiency 0.68 |
+| No capacities. A late copy counts only while its receiver takes under half of what its sender does, judged at that moment by the sender | At most 1.6 s above dead in all 264 runs | 0.77 to 0.94 |
+| A third instead of half, since a sender whose own link was full looked slow | | |
+
+**The refusals** came from admission, not from the detector. Copies share four connections per partner, and uploads have one each, so uploads finished first and waited for their copies. Few flows meant a short queue, the limit doubled, and in the end
+every upload was admitted and the copies were 22 s behind. The simulation then reported no backlog, which a real node does for an upload that waits for its copy; it does so now.
+
+**Wrong guesses.**
+
+- That a delay can be compared across nodes at any load. It is load divided by capacity, and at the start of a burst the most loaded node is late first. Only rates compare.
+- That evidence can be judged later. An ejected node's rate falls to zero, which confirms any ejection. So the sender judges a sample when it takes it.
+- That timely copies clear a node. They follow a bank's upload, which may be slower than the link. Only a test transfer, or a late copy to a node that receives more than its sender, does.
+
+**Not built: a ring weighted by capacity.** Banks learn their node long before the burst, so weights would need a redirection of waiting uploads. Copies are half of a node's load and already go to the partner with the fewest, which lets a node at 60 to 80% do
+its share: 9.6 to 11.7 s against 13.8 s dead in some runs. Below that it is ejected, and costs what its death does.
+
+## Timeouts
+
+| Timeout | Before | Now |
+|---|---|---|
+| Suspect, down, lost; a heartbeat; a poll | Fixed | Plus twice the median poll delay of the cluster. A delay per node would keep one slow node up for longer, and cost more than its death |
+| An upload's wait for the log | 5 s | Five thirds of the leader's measured commit timeout |
+
+## Measurements
+
