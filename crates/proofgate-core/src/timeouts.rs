@@ -25,19 +25,14 @@ pub const TICK_INTERVAL: Duration = Duration::from_millis(200);
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// Until this long before the deadline, nothing is urgent, and ticks and heartbeats are rarer.
 pub const QUIET_MARGIN: Duration = Duration::from_secs(6);
-/// The interval between ticks until [`QUIET_MARGIN`].
+/// The interval between ticks until [`QUIET_MARGIN`], and between heartbeats while no node has an upload.
 pub const QUIET_TICK_INTERVAL: Duration = Duration::from_millis(800);
-/// The pause between heartbeats while no node has an upload, until [`QUIET_MARGIN`]. The leader does not
-/// count it as silence.
-pub const QUIET_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(800);
 /// The interval at which a node polls each coordinator while it has uploads, or the deadline is near.
 pub const COORDINATOR_POLL_INTERVAL: Duration = Duration::from_millis(300);
 /// The pause between those polls at other times, and between other periodic tasks.
 pub const QUIET_POLL_INTERVAL: Duration = Duration::from_secs(3);
 /// A coordinator whose answers are later than usual by this much is slow, unless all are.
 pub const SLOW_COORDINATOR_DELAY: Duration = Duration::from_millis(200);
-/// A leader hands over once it has been slow for this long.
-pub const HANDOVER_DELAY: Duration = Duration::from_millis(400);
 /// No leader hands over earlier after its election, in case leading is what makes it slow.
 pub const MIN_LEADERSHIP_DURATION: Duration = Duration::from_secs(5);
 /// A holder whose copies are behind by this much is slow, unless most are.
@@ -46,8 +41,6 @@ pub const SLOW_COPY_DELAY: Duration = Duration::from_millis(400);
 pub const PARTNER_DELAY_WINDOW: Duration = Duration::from_secs(30);
 /// A coordinator's disk is slow if both syncs of its latest write to the log took this long.
 pub const SLOW_SYNC_DURATION: Duration = Duration::from_millis(400);
-/// It is also slow while one write has lasted for this long.
-pub const HUNG_WRITE_DURATION: Duration = Duration::from_secs(1);
 /// A node that has been silent for this long is down, and gets no new work.
 pub const NODE_DOWN_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// A node that has been silent for this long is lost: it extends no deadline, and its copies of
@@ -95,8 +88,6 @@ pub const ROUND_TRIP_WINDOW: Duration = Duration::from_secs(15);
 pub const DELAY_BASELINE_WINDOW: Duration = Duration::from_secs(600);
 /// Once a majority has answered, an eviction goes on without a member that is silent for this long.
 pub const EVICTION_ABSENCE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The pause between two calls of an eviction to a member that restarts, or that finishes a round.
-pub const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A signer seals rounds again if the eviction that asked it not to is silent for this long.
 pub const SEAL_LIMIT_TIMEOUT: Duration = EVICTION_ABSENCE_TIMEOUT.saturating_mul(2);
 
@@ -122,6 +113,8 @@ pub struct Timeouts {
     pub round_trip: Duration,
     /// The timeout of a commit, which the leader measures.
     pub commit: Duration,
+    /// The time by which a body is usually late between two nodes, beyond [`SLOW_COPY_DELAY`]. Only thin links cause any.
+    pub transfer_delay: Duration,
     /// The most that one tick advances round time. A longer tick is an outage.
     pub max_tick: Duration,
     /// The wait at the deadline for a coordinator to log the headers that it has received.
@@ -148,6 +141,7 @@ impl Timeouts {
         let timeouts = Self {
             round_trip,
             commit: COMMIT_TIMEOUT,
+            transfer_delay: Duration::ZERO,
             max_tick: derive(1_000, 6),
             header_flush: derive(350, 4),
             slow_header: derive(750, 6),
@@ -185,7 +179,9 @@ impl Timeouts {
     pub fn compute_range_timeout(&self, body_count: usize, sum_length: usize) -> Duration {
         let window = compute_share_duration(body_count, sum_length.min(SUM_WINDOW_BYTES));
         // The call may have to open a connection.
-        self.node_suspect + self.round_trip * 3 + window.div_f64(HEALTHY_RATE_FACTOR)
+        let latency = self.node_suspect + self.round_trip * 3;
+        // On thin links, a sum for each coordinator shares the holder's link with as many bodies.
+        latency + window.div_f64(HEALTHY_RATE_FACTOR) + self.transfer_delay * 8
     }
 
     /// Returns the time from the request for a mask sum of `sum_length` bytes until other holders are
@@ -286,7 +282,7 @@ impl Timeouts {
             "a quiet cluster must not look like a failed one"
         );
         assert!(
-            QUIET_TICK_INTERVAL + QUIET_HEARTBEAT_INTERVAL + NODE_LOST_TIMEOUT < QUIET_MARGIN,
+            QUIET_TICK_INTERVAL * 2 + NODE_LOST_TIMEOUT < QUIET_MARGIN,
             "a node that fails in a quiet cluster must be lost by the deadline"
         );
         assert!(

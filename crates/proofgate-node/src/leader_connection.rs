@@ -21,7 +21,7 @@ use proofgate_core::{
     retention::Retentions,
     state::Exclusions,
     timeouts::{
-        HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, QUIET_HEARTBEAT_INTERVAL, QUIET_POLL_INTERVAL,
+        HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, QUIET_POLL_INTERVAL, QUIET_TICK_INTERVAL,
         RETRY_DELAY, ROUND_TRIP_WINDOW, RoundTripFilter, SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY,
         STALL_ALARM_TIMEOUT, STATE_LAG_TIMEOUT, Timeouts,
     },
@@ -321,7 +321,7 @@ impl LeaderConnection {
             }
             let answered_at = Instant::now();
             let interval = match self.get_state().is_quiet() {
-                true => QUIET_HEARTBEAT_INTERVAL,
+                true => QUIET_TICK_INTERVAL,
                 false => HEARTBEAT_INTERVAL,
             };
             _ = timeout(interval, self.refresh.notified()).await;

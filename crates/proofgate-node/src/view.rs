@@ -12,7 +12,7 @@ use proofgate_core::{
     closing::RoundWait,
     detector::{Capabilities, Placement, is_node_unknown, is_slow_minority},
     state::Holder,
-    timeouts::{HEARTBEAT_TIMEOUT, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
+    timeouts::{CALL_TIMEOUT, HEARTBEAT_TIMEOUT, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
 };
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Endpoint;
@@ -48,6 +48,8 @@ pub struct View {
     pub commit_timeout_ms: u32,
     /// The time that a message usually waits in queues.
     pub queueing_delay_ms: u32,
+    /// The time by which a body is usually later between two nodes than on healthy links.
+    pub transfer_delay_ms: u32,
     /// The oldest version of the exclusions on any registered node that is up.
     pub exclusions_version: u64,
     /// The alarms of all nodes.
@@ -222,9 +224,13 @@ impl View {
         HEARTBEAT_TIMEOUT + self.get_silence_allowance()
     }
 
-    /// Returns the timeouts at the measured round trip and commit time.
+    /// Returns the timeouts that follow from the measured delays.
     pub(crate) fn get_timeouts(&self) -> Timeouts {
         let commit = Duration::from_millis(self.commit_timeout_ms.into());
-        Timeouts::from_round_trip_ms(self.round_trip_ms).with_commit_timeout(commit)
+        Timeouts {
+            transfer_delay: Duration::from_millis(self.transfer_delay_ms.into())
+                .min(CALL_TIMEOUT * 3),
+            ..Timeouts::from_round_trip_ms(self.round_trip_ms).with_commit_timeout(commit)
+        }
     }
 }

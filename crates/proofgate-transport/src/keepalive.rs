@@ -13,6 +13,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use proofgate_core::timeouts::AdaptiveTimeout;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -32,7 +33,7 @@ pub(crate) const BUSY_BYTES_PER_SECOND: f64 = 62_500.0;
 /// abandon its connections when it resumes.
 #[derive(Clone, Copy)]
 pub(crate) struct KeepalivePolicy {
-    /// A ping follows each interval in which no byte arrived.
+    /// A ping follows each interval in which no byte arrived. The interval grows while pings are answered late.
     pub interval: Duration,
     /// The number of consecutive silent intervals after which new calls use a new connection.
     pub retire_after: u32,
@@ -166,6 +167,7 @@ impl Activity {
 
     async fn count_silent_intervals(&self, mut send_ping: impl FnMut(), policy: &KeepalivePolicy) {
         let mut silent_count = 0;
+        let mut retirement = AdaptiveTimeout::new(policy.interval * policy.retire_after);
         while silent_count < policy.close_after {
             if silent_count == 0 && !policy.idle_pause.is_zero() && self.is_idle() {
                 let response_count = self.count_responses();
@@ -176,13 +178,15 @@ impl Activity {
             }
             let response_count = self.response_count.load(Relaxed);
             let byte_count = self.traffic.count_bytes();
-            tokio::time::sleep(policy.interval).await;
+            let interval = retirement.get_timeout(Instant::now().into()) / policy.retire_after;
+            tokio::time::sleep(interval).await;
             if self.response_count.load(Relaxed) != response_count {
-                silent_count = 0;
+                // The first ping was sent after one interval, and answered in the last.
+                let ping_delay = interval * std::mem::take(&mut silent_count).saturating_sub(1);
+                retirement.record_delay(ping_delay, Instant::now().into());
                 continue;
             }
-            let rate =
-                (self.traffic.count_bytes() - byte_count) as f64 / policy.interval.as_secs_f64();
+            let rate = (self.traffic.count_bytes() - byte_count) as f64 / interval.as_secs_f64();
             silent_count += u32::from(!policy.is_link_shared || rate < BUSY_BYTES_PER_SECOND);
             if silent_count == policy.retire_after {
                 self.retire();

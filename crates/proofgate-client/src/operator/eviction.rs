@@ -8,7 +8,7 @@ use proofgate_core::{
     Certificate, CoordinatorId, Member, Registration, TaskId,
     eviction::{Driver, DriverKeys, Request, Response, Step},
     state::{Approvals, Operation, SignedProposal},
-    timeouts::EVICTION_POLL_INTERVAL,
+    timeouts::RETRY_DELAY,
 };
 use proofgate_proto::{
     get_endpoint,
@@ -242,7 +242,7 @@ impl Operator {
                     return Err(Error::Rejected { code, message });
                 }
                 self.0.record_cause(message);
-                sleep(EVICTION_POLL_INTERVAL).await;
+                sleep(RETRY_DELAY).await;
             }
         };
         self.0

@@ -12,13 +12,8 @@ use super::{ClusterHealth, RoundAlarm};
 use crate::{
     Principal,
     state::{ExtensionCause, Round},
-    timeouts::NODE_LOST_TIMEOUT,
+    timeouts::{NODE_LOST_TIMEOUT, STALL_TIMEOUT},
 };
-
-/// A coordinator counts toward an overloaded majority for this long after it reported an overload.
-const OVERLOAD_MEMORY: Duration = Duration::from_secs(1);
-/// A coordinator raises an alarm once it has been overloaded for this long in a round, in a minority.
-const SLOW_COORDINATOR_ALARM_TIME: Duration = Duration::from_secs(3);
 
 /// A coordinator's answer to the request to log the headers that it has received.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -34,6 +29,7 @@ pub enum FlushReply {
 #[derive(Default)]
 pub(super) struct DeadlineGuard {
     last_overload_at: BTreeMap<Principal, Duration>,
+    /// The time for which each coordinator has been overloaded in a minority, since its latest alarm.
     minority_overload_time: BTreeMap<Principal, Duration>,
     /// The time for which each coordinator has been slow, less the time for which it has not.
     slow_time: BTreeMap<Principal, Duration>,
@@ -92,7 +88,7 @@ impl DeadlineGuard {
         for coordinator in overloaded {
             let time = self.minority_overload_time.entry(coordinator).or_default();
             *time += elapsed;
-            if *time >= SLOW_COORDINATOR_ALARM_TIME {
+            if *time >= NODE_LOST_TIMEOUT {
                 *time = Duration::ZERO;
                 alarms.push(RoundAlarm::SlowCoordinator { coordinator });
             }
@@ -149,10 +145,11 @@ impl DeadlineGuard {
             .max_by_key(|&cause| round.clock.compute_window_ms(cause))
     }
 
+    /// A coordinator that has reported an overload counts for as long as a bank waits for it.
     fn is_majority_impaired(&self, round: &Round, health: &ClusterHealth, now: Duration) -> bool {
         let is_impaired = |node: &Principal| {
             let overload_at = self.last_overload_at.get(node);
-            !health.is_up(*node) || overload_at.is_some_and(|&at| now - at < OVERLOAD_MEMORY)
+            !health.is_up(*node) || overload_at.is_some_and(|&at| now - at < STALL_TIMEOUT)
         };
         list_coordinators(round).filter(is_impaired).count() >= round.committee.get_majority()
     }

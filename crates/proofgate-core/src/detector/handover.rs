@@ -5,7 +5,9 @@ use std::time::Duration;
 use super::{Capabilities, Cause, Health};
 use crate::{
     Committee,
-    timeouts::{HANDOVER_DELAY, MIN_LEADERSHIP_DURATION, NODE_LOST_TIMEOUT},
+    timeouts::{
+        COORDINATOR_POLL_INTERVAL, HEARTBEAT_INTERVAL, MIN_LEADERSHIP_DURATION, NODE_LOST_TIMEOUT,
+    },
 };
 
 /// Why a leader resigns.
@@ -61,7 +63,9 @@ impl Handover {
         if !is_slow_minority(own, voters) {
             self.timely_at = now;
         }
-        if now > (self.timely_at + HANDOVER_DELAY).max(MIN_LEADERSHIP_DURATION) {
+        // By then a further poll has been reported.
+        let confirmed_at = self.timely_at + COORDINATOR_POLL_INTERVAL + HEARTBEAT_INTERVAL;
+        if now > confirmed_at.max(MIN_LEADERSHIP_DURATION) {
             Some(HandoverCause::Slow)
         } else {
             (now >= self.reachable_at + NODE_LOST_TIMEOUT).then_some(HandoverCause::Unreachable)

@@ -47,6 +47,8 @@ pub struct Assessment {
     pub placement: Placement,
     /// The time that a message usually waits in queues. That much of a silence shows no failure.
     pub queueing_delay: Duration,
+    /// The time by which a body is usually later between two nodes than on healthy links.
+    pub transfer_delay: Duration,
 }
 
 /// Returns whether a leader that took over `leader_uptime` ago has yet to learn if a node is up. `silence` is
@@ -97,6 +99,7 @@ pub fn assess_nodes(
         placement: Placement::new(candidates.collect(), copy_count),
         nodes,
         queueing_delay: find_usual_delay(&polls),
+        transfer_delay: find_usual_delay(&copies).saturating_sub(SLOW_COPY_DELAY),
     }
 }
 

@@ -31,7 +31,7 @@ pub(super) fn find_usual_delay(paths: &[Path]) -> Duration {
     let mut delays = BTreeMap::<_, Vec<_>>::new();
     (paths.iter()).for_each(|path| delays.entry(path.ends[0]).or_default().push(path.delay));
     let medians = delays.into_values().map(|it| find_median(it.into_iter()));
-    find_median(medians.chain([Duration::ZERO]))
+    find_median(medians)
 }
 
 /// Blames each path that is late by `min_delay` on one end, starting with the node that is late for the most sites,

@@ -180,7 +180,7 @@ fn leader_hands_over_only_if_it_stays_slow_beside_a_healthy_majority() {
     for (follower, expected) in [(healthy, Some(HandoverCause::Slow)), (slow, None)] {
         let mut handover = Handover::default();
         let mut step = |own, half_count| {
-            let now = MIN_LEADERSHIP_DURATION + HANDOVER_DELAY / 2 * half_count;
+            let now = MIN_LEADERSHIP_DURATION + Duration::from_millis(200) * half_count;
             handover.step((own, &[own, healthy, follower]), true, now)
         };
         assert_eq!([step(slow, 0), step(healthy, 1), step(slow, 2)], [None; 3]);

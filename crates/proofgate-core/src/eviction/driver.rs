@@ -15,7 +15,7 @@ use crate::{
         Approvals, AuthorityError, ClusterState, Operation, OperationError, Order, ReceiptBatch,
         Restart, RestartOrder, SignedProposal, Transcript,
     },
-    timeouts::{EVICTION_ABSENCE_TIMEOUT, EVICTION_POLL_INTERVAL, compute_finish_timeout},
+    timeouts::{EVICTION_ABSENCE_TIMEOUT, RETRY_DELAY, compute_finish_timeout},
 };
 
 /// The operator, and what makes its attempt unique.
@@ -398,7 +398,7 @@ impl Driver {
             };
         }
         self.phase = Phase::Pause(end_time, round);
-        self.wake_time = Some(now + EVICTION_POLL_INTERVAL);
+        self.wake_time = Some(now + RETRY_DELAY);
         Ok(Step::Wait(self.wake_time))
     }
 

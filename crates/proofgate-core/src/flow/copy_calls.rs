@@ -5,10 +5,10 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{Principal, timeouts::STALL_TIMEOUT};
-
-/// Once no other node is left to try, stalled calls get this much longer.
-const LAST_RESORT_TIMEOUT: Duration = Duration::from_secs(1);
+use crate::{
+    Principal,
+    timeouts::{Backoff, STALL_TIMEOUT},
+};
 
 /// Every call so far, in order.
 pub struct CopyCalls {
@@ -55,12 +55,13 @@ impl CopyCalls {
         let tried: Vec<_> = self.calls.iter().map(|call| call.target).collect();
         let Some((target, timeout)) = choose_target(&holders, &tried) else {
             for call in &mut self.calls {
-                call.is_open &= (call.stalls_at).is_none_or(|it| now <= it + LAST_RESORT_TIMEOUT);
+                call.is_open &= (call.stalls_at).is_none_or(|it| now <= it + STALL_TIMEOUT);
             }
             return None;
         };
         let open_count = self.calls.iter().filter(|call| call.is_open).count();
-        let timeout = timeout * (1 << (open_count - holders.len()).min(3));
+        let timeout =
+            Backoff::new(timeout, timeout * 8).compute_delay((open_count - holders.len()) as u32);
         self.calls.push(Call {
             target,
             is_open: true,

@@ -10,33 +10,29 @@ use crate::{
     NodeRegistry, Principal,
     decision::VerifierSites,
     detector::Placement,
-    timeouts::{PARTNER_DELAY_WINDOW, SLOW_COPY_DELAY},
+    timeouts::{NODE_LOST_TIMEOUT, PARTNER_DELAY_WINDOW, SLOW_COPY_DELAY},
 };
 
-/// A partner gets this long for its first status, or three times its recent lag if that is longer.
-const MIN_FIRST_STATUS_TIMEOUT: Duration = Duration::from_millis(750);
 /// A healthy copy is behind by this many round trips, which the handshake or TCP's slow start takes.
 const COPY_ROUND_TRIP_COUNT: u32 = 5;
 /// TCP's slow start takes this many round trips for a test transfer.
 const TEST_ROUND_TRIP_COUNT: u32 = 10;
 /// With two late test transfers, the sender is the slow end.
 const TESTED_PARTNER_COUNT: usize = 2;
-/// A lag decays with this time constant, since the copies to one partner report in turn.
-const LAG_TIME_CONSTANT: Duration = Duration::from_secs(1);
-/// A partner that failed is tried last for this long, by which time the leader knows whether it is down.
-const FAILURE_WINDOW: Duration = Duration::from_secs(2);
 
-/// One transfer that measures the path to a partner.
+/// The progress of a transfer that measures the path to a partner.
 #[derive(Clone, Copy)]
 pub struct TestTransfer {
     /// The receiver.
     pub partner: Principal,
-    /// The bytes that it sends.
+    /// Its bytes.
     pub length: usize,
     /// The length of a body, which may be greater.
     pub body_length: usize,
-    /// When it began.
-    pub started_at: Instant,
+    /// The time that it has taken so far. If it was cut short, the time that all its bytes would have taken.
+    pub duration: Duration,
+    /// Whether it has ended.
+    pub has_ended: bool,
 }
 
 /// The partners of one holder.
@@ -46,6 +42,10 @@ pub struct Partners {
     delays: BTreeMap<Principal, (Duration, Instant)>,
     /// The time by which the copies to each partner are behind, for whatever cause, and when that was measured.
     lags: BTreeMap<Principal, (Duration, Instant)>,
+    /// The least delay of each test transfer in progress.
+    running_tests: BTreeMap<Principal, Duration>,
+    /// Whether a test transfer has begun since the measurements last expired.
+    has_tested: bool,
     failed_at: BTreeMap<Principal, Instant>,
 }
 
@@ -84,12 +84,38 @@ impl CopyContext<'_> {
 impl Partners {
     /// Lists the recent delay of each partner, in milliseconds.
     pub fn list_delays(&mut self, now: Instant) -> Vec<(Principal, u32)> {
-        for samples in [&mut self.delays, &mut self.lags] {
-            samples.retain(|_, (_, measured_at)| now - *measured_at < PARTNER_DELAY_WINDOW);
+        let is_recent = |sample: &(Duration, Instant)| now - sample.1 < PARTNER_DELAY_WINDOW;
+        // Tests are compared with each other, so they are kept while bodies flow, and expire together.
+        if !self.has_tested
+            || !self
+                .lags
+                .values()
+                .chain(self.delays.values())
+                .any(is_recent)
+        {
+            self.delays.retain(|_, it| is_recent(it));
         }
-        let timely = self.lags.keys().map(|&node| (node, 0));
-        let measured = (self.delays.iter()).map(|(&node, it)| (node, it.0.as_millis() as u32));
-        Vec::from_iter(BTreeMap::from_iter(timely.chain(measured)))
+        self.lags.retain(|_, it| is_recent(it));
+        self.has_tested &= !self.delays.is_empty() || !self.running_tests.is_empty();
+        let mut delays = BTreeMap::from_iter(self.delays.iter().map(|(&node, it)| (node, it.0)));
+        if let Some(&least) = delays.values().min() {
+            // A test in progress can show only that it is later than one that has ended.
+            for (&node, &delay) in &self.running_tests {
+                let known = delays.entry(node).or_insert(least);
+                *known = delay.max(*known);
+            }
+        }
+        // Small bodies have no tests, so the lags that are not the partner's fault are all there is to compare with.
+        if !self.has_tested {
+            for (&node, lag) in &self.lags {
+                delays.entry(node).or_insert(lag.0.min(SLOW_COPY_DELAY));
+            }
+        }
+        Vec::from_iter(
+            delays
+                .into_iter()
+                .map(|(node, it)| (node, it.as_millis() as u32)),
+        )
     }
 
     /// Returns the lag of the best partner that is receiving a copy. New copies avoid the others.
@@ -101,14 +127,14 @@ impl Partners {
         current.map(|it| it.0).min().unwrap_or_default()
     }
 
-    /// Lists the partners that are due for a test transfer: the first ones at other sites, if nothing was sent to them
-    /// recently, and those whose measurement has ejected an end and will soon expire.
+    /// Lists the partners that are due for a test transfer: the first ones at other sites, if they have no
+    /// measurement, and those whose measurement has ejected an end and will soon expire.
     pub fn list_untested(&self, context: &CopyContext, now: Instant) -> Vec<Principal> {
         let (own, placement) = (context.own, context.placement);
         let first = (placement.list_successors(own).into_iter())
             .filter(|&node| context.registry.count_sites([own, node]) == 2)
             .take(TESTED_PARTNER_COUNT * usize::from(placement.contains(own)))
-            .filter(|node| !self.delays.contains_key(node) && !self.lags.contains_key(node));
+            .filter(|node| !self.delays.contains_key(node));
         let expiring = self.delays.iter().filter(|(node, (delay, measured_at))| {
             *delay > SLOW_COPY_DELAY
                 && now - *measured_at > PARTNER_DELAY_WINDOW * 3 / 4
@@ -117,31 +143,22 @@ impl Partners {
         first.chain(expiring.map(|it| *it.0)).collect()
     }
 
-    /// Records how long `test` has lasted, less the share of the time in which both of its ends have received bodies.
-    pub fn record_test(
-        &mut self,
-        context: &CopyContext,
-        test: TestTransfer,
-        is_complete: bool,
-        now: Instant,
-    ) {
-        let duration =
-            (now - test.started_at).saturating_sub(context.round_trip * TEST_ROUND_TRIP_COUNT);
+    /// Records the duration of `test`, less the share of the bodies that both of its ends have received meanwhile.
+    pub fn record_test(&mut self, context: &CopyContext, test: TestTransfer, now: Instant) {
+        let duration = (test.duration).saturating_sub(context.round_trip * TEST_ROUND_TRIP_COUNT);
         let [own_rate, partner_rate] = context.get_rates(test.partner);
-        let moved_bytes =
-            test.length as f64 + duration.as_secs_f64() * f64::from(own_rate.min(partner_rate));
-        if is_complete {
-            self.delays.remove(&test.partner);
+        let body_bytes = duration.as_secs_f64() * f64::from(own_rate.min(partner_rate));
+        let delay = duration.mul_f64(test.body_length as f64 / (test.length as f64 + body_bytes));
+        self.has_tested = true;
+        self.running_tests.insert(test.partner, delay);
+        if test.has_ended {
+            self.running_tests.remove(&test.partner);
+            self.delays.insert(test.partner, (delay, now));
         }
-        self.raise_delay(
-            test.partner,
-            duration.mul_f64(test.body_length as f64 / moved_bytes),
-            now,
-        );
     }
 
-    /// Records that `target` lacks bytes of a copy that are `age` old. If it receives a third as much as the holder, one of them
-    /// is only busy. If it receives more, its test transfer has been late for the same reason.
+    /// Records that `target` lacks bytes of a copy that are `age` old. That counts against it only while it receives
+    /// under a third as much as the holder. Otherwise one of them is merely busy.
     pub fn record_lag(
         &mut self,
         context: &CopyContext,
@@ -152,25 +169,21 @@ impl Partners {
         let sample = age.saturating_sub(context.round_trip * COPY_ROUND_TRIP_COUNT);
         let (lag, measured_at) = self.lags.entry(target).or_insert((sample, now));
         let interval = (now - std::mem::replace(measured_at, now)).min(STATUS_INTERVAL);
+        // The copies to one partner report in turn, so a lag decays over several statuses.
         let excess = lag.saturating_sub(sample);
-        *lag = sample + excess.mul_f64(1.0 - interval.div_duration_f64(LAG_TIME_CONSTANT));
+        *lag = sample + excess.mul_f64(1.0 - interval.div_duration_f64(STATUS_INTERVAL * 4));
         let [own_rate, target_rate] = context.get_rates(target);
-        if sample > SLOW_COPY_DELAY && target_rate < own_rate / 3 {
-            self.raise_delay(target, sample, now);
-        } else if sample > SLOW_COPY_DELAY && target_rate >= own_rate {
-            self.delays.remove(&target);
+        let awaits_first_test = !self.running_tests.is_empty() && self.delays.is_empty();
+        if sample > SLOW_COPY_DELAY && target_rate < own_rate / 3 && !awaits_first_test {
+            let known = self.delays.entry(target).or_insert((sample, now));
+            *known = (known.0.max(sample), now);
         }
-    }
-
-    fn raise_delay(&mut self, node: Principal, delay: Duration, now: Instant) {
-        let known = self.delays.entry(node).or_insert((delay, now));
-        *known = (known.0.max(delay), now);
     }
 
     /// Returns the time that `target` gets for its first status, at the `round_trip` between sites.
     pub fn get_first_status_timeout(&self, target: Principal, round_trip: Duration) -> Duration {
-        MIN_FIRST_STATUS_TIMEOUT.max(3 * self.lags.get(&target).map_or(Duration::ZERO, |it| it.0))
-            + round_trip * COPY_ROUND_TRIP_COUNT
+        let lag = self.lags.get(&target).map_or(Duration::ZERO, |it| it.0);
+        3 * lag.max(STATUS_INTERVAL) + round_trip * COPY_ROUND_TRIP_COUNT
     }
 
     /// Returns the next node for a copy. `holders` receive the body or have stored it, and `tried` includes them.
@@ -210,7 +223,8 @@ impl Partners {
             })
     }
 
+    /// Returns whether `node` has failed so recently that the leader may not know yet whether it is down.
     fn has_failed(&self, node: Principal, now: Instant) -> bool {
-        (self.failed_at.get(&node)).is_some_and(|&time| now - time < FAILURE_WINDOW)
+        (self.failed_at.get(&node)).is_some_and(|&time| now - time < NODE_LOST_TIMEOUT)
     }
 }

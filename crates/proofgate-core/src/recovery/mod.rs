@@ -3,7 +3,9 @@
 mod log_selection;
 mod salvage;
 mod seal_history;
+mod write_claims;
 
 pub use log_selection::{LogChoice, LogDefect, LogSummary, select_log};
 pub use salvage::{Gap, Salvage};
 pub use seal_history::SealHistory;
+pub use write_claims::{ClaimVerdict, RecordedClaims, WriteClaim};

@@ -26,6 +26,7 @@ pub struct View {
     pub write_rates: BTreeMap<Principal, u32>,
     pub verifier_sites: VerifierSites,
     nodes: BTreeMap<Principal, Capabilities>,
+    transfer_delay: Duration,
 }
 
 struct Heartbeat {
@@ -70,7 +71,10 @@ impl View {
 
     fn new(observations: &[Observation], registry: &Arc<NodeRegistry>) -> Self {
         let Assessment {
-            nodes, placement, ..
+            nodes,
+            placement,
+            transfer_delay,
+            ..
         } = assess_nodes(observations, registry, 2, Duration::MAX);
         let available = Vec::from_iter(
             nodes
@@ -88,6 +92,7 @@ impl View {
             verifier_sites: VerifierSites::new(&sites, &sites),
             placement,
             nodes,
+            transfer_delay,
         }
     }
 
@@ -240,6 +245,7 @@ impl World {
         let targets = Vec::from_iter(view.placement.list_nodes());
         let mut health = create_health(leader.heartbeats.keys().copied());
         (health.timeouts, health.unlisted_silence) = (get_timeouts(), self.now);
+        health.timeouts.transfer_delay = view.transfer_delay;
         health.can_store_bodies = view.registry.count_sites(targets.iter().copied()) >= 2;
         for (node, heartbeat) in health.nodes.iter_mut().zip(leader.heartbeats.values()) {
             node.silence = self.now - heartbeat.received_at;

@@ -4,6 +4,7 @@
 //! and the wait for bodies. What moves bytes and messages is simulated. journal/flow-control.md lists what is left out.
 
 mod banks;
+mod detector;
 mod folds;
 mod leader;
 mod link_tests;

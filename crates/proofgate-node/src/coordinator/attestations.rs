@@ -1,13 +1,13 @@
 //! Issues and collects the [`Attestation`]s that the signers need before they sign the next committee.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use proofgate_core::{
     Member, Signed,
     signer::Attestation,
     state::ClusterState,
-    timeouts::{RETRY_DELAY, compute_blob_store_timeout},
+    timeouts::{Backoff, RETRY_DELAY, compute_blob_store_timeout},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Code, Peer, Status};
@@ -91,11 +91,10 @@ impl Attestor {
         let blobs_length = (self.applied.read().list_public_blobs())
             .map(|blob| blob.length)
             .sum();
-        let (endpoint, mut timeout) = (
-            get_endpoint(member),
-            compute_blob_store_timeout(blobs_length),
-        );
+        let timeouts = Backoff::new(compute_blob_store_timeout(blobs_length), Duration::MAX);
+        let (endpoint, mut timeout_count) = (get_endpoint(member), 0);
         loop {
+            let timeout = timeouts.compute_delay(timeout_count);
             let request = AttestSuccessor(self.applied.get_index());
             let response = match member.id == self.node.get_coordinator_id() {
                 true => self.issue_attestation().await,
@@ -103,7 +102,7 @@ impl Attestor {
             };
             // A timeout cancels the member's download, which must not happen at every attempt.
             if (response.as_ref()).is_err_and(|status| status.code() == Code::DeadlineExceeded) {
-                timeout = timeout.saturating_mul(2);
+                timeout_count += 1;
             }
             if let Ok(signed) = response
                 && (signed.signer, signed.statement) == (endpoint.principal, expected)

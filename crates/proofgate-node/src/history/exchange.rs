@@ -12,7 +12,7 @@ use proofgate_core::{
     CoordinatorId, Member, Principal,
     history::{Delay, DelayCounter, LedgerSummary, Observation},
     state::ClusterState,
-    timeouts::{QUIET_POLL_INTERVAL, RETRY_DELAY},
+    timeouts::{HEARTBEAT_TIMEOUT, QUIET_POLL_INTERVAL, RETRY_DELAY},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Peer, Status};
@@ -24,7 +24,6 @@ use super::{
 };
 
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
-const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Each exchange covers this many of the latest rounds, and the next this many of all kept rounds.
 const BATCH_ROUND_COUNT: u64 = 16;
 /// A new disk asks for this many batches at once.
@@ -72,7 +71,7 @@ impl History {
 
     /// Returns whether `coordinator` has answered this one recently, which needs no leader.
     pub fn is_reachable(&self, coordinator: Principal) -> bool {
-        let max_silence = QUIET_POLL_INTERVAL + EXCHANGE_INTERVAL + EXCHANGE_TIMEOUT;
+        let max_silence = QUIET_POLL_INTERVAL + EXCHANGE_INTERVAL + HEARTBEAT_TIMEOUT;
         let answered_at = self.answered_at.lock().get(&coordinator).copied();
         answered_at.is_some_and(|instant| instant.elapsed() < max_silence)
     }
@@ -163,7 +162,7 @@ impl History {
         let rounds = Vec::from_iter(first_round..=latest_round);
         let batches = Vec::from_iter(rounds.chunks(2 * BATCH_ROUND_COUNT as usize));
         // A member that is down costs one short timeout.
-        let (_, mut sources) = self.copy_records_from(None, &[], EXCHANGE_TIMEOUT).await;
+        let (_, mut sources) = self.copy_records_from(None, &[], HEARTBEAT_TIMEOUT).await;
         for group in batches.chunks(RESTORE_BATCH_COUNT) {
             if sources.len() < 2 {
                 break;
@@ -185,7 +184,7 @@ impl History {
 
     /// Asks every other member for `rounds`. Returns whether a record has changed.
     async fn copy_records(&self, rounds: &[u64]) -> bool {
-        let copy = self.copy_records_from(None, rounds, EXCHANGE_TIMEOUT);
+        let copy = self.copy_records_from(None, rounds, HEARTBEAT_TIMEOUT);
         copy.await.0
     }
 

@@ -3,7 +3,7 @@
 //! A slow upload may be its bank's fault, and copies follow their upload. Without a test transfer, a thin link
 //! would show only once a fast node copies a body to it, and several banks would have waited by then.
 
-use std::{convert::Infallible, pin::pin, sync::Arc};
+use std::{convert::Infallible, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{future::join_all, stream};
@@ -62,33 +62,38 @@ impl Ingest {
         let timeouts = self.leader_connection.get_state().view.get_timeouts();
         let round_trip = client.get_round_trip(&partner).max(timeouts.round_trip);
         let length = body_length.min(MAX_PROBE_BYTES as usize);
-        let test = TestTransfer {
-            partner: partner.principal,
-            length,
-            body_length,
-            started_at: Instant::now().into(),
-        };
+        let start = Instant::now();
         let chunks =
             std::iter::repeat_n(Bytes::from_static(&PROBE_CHUNK), length / PROBE_CHUNK.len());
         let mut transfer = pin!(client.upload(
             &partner,
             ProbeUpload,
             stream::iter(chunks),
-            MAX_PROBE_DURATION
+            MAX_PROBE_DURATION * 2
         ));
         loop {
             let result = timeout(HEARTBEAT_INTERVAL / 2, &mut transfer).await;
+            let mut duration = start.elapsed();
+            if let Ok(Ok(rate)) = &result
+                && duration >= MAX_PROBE_DURATION
+            {
+                duration = duration.max(Duration::from_secs(
+                    length as u64 / rate.bytes_per_second.max(1),
+                ));
+            }
+            let test = TestTransfer {
+                partner: partner.principal,
+                length,
+                body_length,
+                duration,
+                has_ended: result.is_ok(),
+            };
             let received = self.leader_connection.get_state();
             let context = CopyContext {
                 round_trip,
                 ..self.create_copy_context(&received)
             };
-            (self.partners.state.lock()).record_test(
-                &context,
-                test,
-                result.is_ok(),
-                Instant::now().into(),
-            );
+            (self.partners.state.lock()).record_test(&context, test, Instant::now().into());
             if let Ok(result) = result {
                 client.disconnect();
                 return result.map(drop);

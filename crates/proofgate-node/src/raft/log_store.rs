@@ -20,7 +20,7 @@ use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
     Digest,
     protobuf::Message,
-    timeouts::{HUNG_WRITE_DURATION, SLOW_SYNC_DURATION},
+    timeouts::{SLOW_SYNC_DURATION, STALL_TIMEOUT},
 };
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
@@ -206,7 +206,7 @@ impl LogStore {
 
     /// Returns whether the latest write was slow, or the current one hangs.
     pub(super) fn is_slow(&self) -> bool {
-        self.get_write_age() > HUNG_WRITE_DURATION || self.activity.lock().was_slow
+        self.get_write_age() > STALL_TIMEOUT || self.activity.lock().was_slow
     }
 
     /// Returns the time for which the write in progress has lasted, or zero.
@@ -310,7 +310,7 @@ fn replay_records(payloads: &[Bytes]) -> Result<Log, OpenError> {
         let record = decode_record(payload)?;
         metadata = Some(record.metadata);
         (record.peer_claims.into_iter())
-            .for_each(|(id, claim)| peer_claims.record_claim(id, claim));
+            .for_each(|(id, claim)| peer_claims.lock().record_claim(id, claim));
         for change in record.changes {
             match change {
                 // A purge is always the first change in its file.
@@ -351,7 +351,7 @@ fn run_writer(
             record.add_change(write.change, write.committed);
             callbacks.push(write.on_durable);
         }
-        record.peer_claims = peer_claims.list_current();
+        record.peer_claims = peer_claims.lock().list_current();
         let start = Instant::now();
         activity.lock().started_at = Some(start);
         let result = record.commit(&mut file);

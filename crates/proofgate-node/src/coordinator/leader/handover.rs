@@ -1,6 +1,6 @@
 //! Acts on the failure detector's result: it resigns when [`Handover`] says so, and raises the alarms of [`DegradedNodes`].
 
-use std::{convert::Infallible, sync::Arc};
+use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
 use proofgate_core::{
     detector::{DegradedNodes, Handover},
@@ -15,10 +15,15 @@ impl Leader {
     pub(super) async fn hand_over_when_slow(self: Arc<Self>) -> Infallible {
         let (node, replica) = (&self.coordinator.node, &self.coordinator.replica);
         let (mut handover, mut degraded) = (Handover::default(), DegradedNodes::default());
-        let origin = Instant::now();
+        let (origin, mut ejected) = (Instant::now(), BTreeSet::new());
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
             let (view, now) = (self.build_view(), origin.elapsed());
+            for &member in view.placement.ejected.symmetric_difference(&ejected) {
+                let storing = view.get_capabilities(member).storing;
+                tracing::info!(node = %member, ?storing, "the health of a node has changed");
+            }
+            ejected.clone_from(&view.placement.ejected);
             let nodes = view
                 .ingest
                 .iter()

@@ -8,7 +8,7 @@ use std::{
 use proofgate_core::{
     Principal, Role,
     closing::NodeHealth,
-    timeouts::{HEARTBEAT_INTERVAL, QUIET_HEARTBEAT_INTERVAL, Timeouts},
+    timeouts::{HEARTBEAT_INTERVAL, QUIET_TICK_INTERVAL, Timeouts},
 };
 use proofgate_proto::status::Alarm;
 use tokio::time::Instant;
@@ -124,7 +124,7 @@ impl Pool {
 
     /// Starts the silence of `node` when its next heartbeat is due, which is later if `view` is quiet or has long queues.
     pub fn expect_heartbeat(&mut self, node: Principal, view: &View) {
-        let pause = (QUIET_HEARTBEAT_INTERVAL - HEARTBEAT_INTERVAL) * u32::from(view.is_quiet);
+        let pause = (QUIET_TICK_INTERVAL - HEARTBEAT_INTERVAL) * u32::from(view.is_quiet);
         for kind in [Kind::Ingest, Kind::Verifier] {
             if let Some((silent_since, _)) = self.nodes.get_mut(&(node, kind)) {
                 *silent_since = Instant::now() + pause + view.get_silence_allowance();

@@ -147,6 +147,7 @@ impl Leader {
             uptime,
         );
         view.placement = assessment.placement;
+        view.transfer_delay_ms = assessment.transfer_delay.as_millis() as u32;
         view.queueing_delay_ms = assessment.queueing_delay.as_millis() as u32;
         for (&(node, kind), (silent_since, heartbeat)) in listed {
             let silent_ms = get_elapsed_ms(*silent_since);

@@ -1,0 +1,51 @@
+//! What the failure detector concludes when all nodes are slow or busy, and when one is slower than the busy others.
+
+use std::time::Duration;
+
+use crate::{check_overload, create_overload, run_scenario, scenario::*};
+
+/// Each node takes a copy of two thirds of the bodies, and one ejection would put the coordinators in the ring.
+#[test]
+fn copies_keep_up_with_the_uploads_on_three_overloaded_nodes() {
+    for load_factor in [1.25, 10.0] {
+        check_overload(&Scenario {
+            ingest_count: 3,
+            ..create_overload(LINK, load_factor)
+        });
+    }
+}
+
+#[test]
+fn no_node_is_ejected_if_all_links_are_thin() {
+    for (ingest_count, mbit_s) in [(3, 6.0), (4, 6.0), (3, 12.0)] {
+        let scenario = Scenario {
+            ingest_count,
+            dimension: 1_400_000,
+            bank_count: 8,
+            burst: Duration::from_secs(2),
+            ..Scenario::create_light()
+        };
+        let report = run_scenario(&scenario.with_rate(LINK, mbit_s * MBIT));
+        assert_eq!(
+            (report.coordinator_body_count, report.election_count),
+            (0, 0)
+        );
+    }
+}
+
+#[test]
+fn slow_site_costs_at_most_two_seconds_more_than_a_lost_one_in_an_overload() {
+    let measure_turnaround = |fault| {
+        let scenario = Scenario {
+            bank_count: 240,
+            burst: Duration::from_secs(5),
+            fault: Some(fault),
+            ..create_overload(LINK, 3.0)
+        };
+        run_scenario(&scenario).turnaround_s
+    };
+    let limit_s = measure_turnaround(Fault::SiteLost) + 2.0;
+    for share in [0.01, 0.1, 0.3] {
+        assert!(measure_turnaround(Fault::SlowSite(LINK, share)) <= limit_s);
+    }
+}
