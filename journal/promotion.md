@@ -33,6 +33,8 @@ roles, so a reader that learns a hash elsewhere can still download that blob.
 ## Wrong guesses
 
 - I assumed that a proposal is approved soon. With the defaults a round expires in two hours, and an approval may take seven days, so the usual promotion would have failed. The collection of garbage now spares the models of open proposals.
+- A promotion names the cluster that trained its model, for restores, and only one of the own cluster was checked. So a hacked admin could have proposed any model as "round 288" of another cluster, and an approver would hardly notice.
+  Such a promotion now needs a cluster before round 1, and `approve` signs it only as a part of a restore.
 - A restore first took the readers from `OperatorChain::from_unverified`, whose lookups find no key without a charter. It restored none, in silence; the test found it.
 
 ## Times

@@ -24,6 +24,8 @@ def test_a_reader_follows_a_tag_and_verifies_offline(create_cluster, tmp_path):
             assert (promoted.number, promoted.approvers) == (number, ["operator-1"])
 
     path, consortium_path = tmp_path / "model", cluster.directory / "consortium.toml"
+    with pytest.raises(proofgate.ConfigurationError, match="not a URL"):
+        promoted.save("s3://bucket/model")
     promoted.save(path)
     loaded = proofgate.PromotedModel.load(path, "production", consortium_path)
     assert loaded.model["weight"].tolist() == [1, 1]

@@ -168,9 +168,12 @@ impl ClusterState {
         (self.operator_chain.list_promotions()).map(|(.., promotion)| promotion)
     }
 
-    /// Checks the tag of `promotion` and, if its model is from this cluster, that its round has certified it.
+    /// Checks the tag of `promotion`, and that its round has certified its model. Only a restore names another cluster.
     pub fn check_promotion(&self, promotion: &Promotion) -> Result<(), OperationError> {
         let cluster_id = self.committees.get_latest().cluster_id;
+        if promotion.source_cluster != cluster_id && self.get_next_round_number() > 1 {
+            return Err(OperationError::ModelAfterFirstRound);
+        }
         promotion.check_source(cluster_id, &self.operator_chain, &self.certificates)
     }
 }

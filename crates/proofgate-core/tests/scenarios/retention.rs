@@ -217,10 +217,17 @@ fn promotion_needs_the_certified_model_and_keeps_it_through_a_restart() {
             state,
         })
     };
+    let foreign = Operation::Promote(Promotion {
+        tag: "production".into(),
+        source_cluster: Digest::default(),
+        round: 2,
+        state,
+    });
     for (operation, expected) in [
         (promote("production", 2), "not the one that round 2"),
         (promote("production", 0), "not the one that round 0"),
         (promote("production", 3), "round 3 has not ended"),
+        (foreign, "only before round 1"),
         (promote("", 1), "expected 1 to 64"),
         (promote("a/b", 1), "expected 1 to 64"),
     ] {

@@ -14,7 +14,8 @@ use std::{
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use proofgate_core::{
-    BlobRef, Certificate, Committee, Digest, Endorsed, ModelState, Signed, Statement, encoding,
+    BlobRef, Certificate, Committee, Consortium, Digest, Endorsed, ModelState, Signed, Statement,
+    encoding,
     state::{Operation, OperatorChain, Order},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -128,16 +129,18 @@ pub fn get_order_stem(order_index: u64) -> String {
     format!("order-{order_index}")
 }
 
-/// Lists each promoted model once, with its stem: its round if that has a certificate in the cluster `cluster_id`.
+/// Lists each promoted model once, with its stem: its round if that is among the `round_count` certified ones of the task.
 pub fn list_promoted_models(
     chain: &OperatorChain,
-    cluster_id: Digest,
+    consortium: &Consortium,
+    round_count: usize,
 ) -> Vec<(String, ModelState)> {
     let mut known = BTreeSet::new();
     let promotions = (chain.list_promotions())
         .filter(|(.., it)| known.insert(it.state.list_blobs().map(|blob| blob.hash)));
     Vec::from_iter(promotions.map(|(index, _, promotion)| {
-        match promotion.source_cluster == cluster_id && promotion.round > 0 {
+        let is_own = promotion.source_cluster.0 == consortium.get_task_id().0;
+        match is_own && (1..=round_count as u64).contains(&promotion.round) {
             true => (promotion.round.to_string(), promotion.state),
             false => (get_order_stem(index as u64), promotion.state),
         }

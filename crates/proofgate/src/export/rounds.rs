@@ -101,7 +101,11 @@ impl<'a, S: Source> RoundFiles<'a, S> {
                     .await?,
             );
         }
-        for (stem, state) in list_promoted_models(&retained.chain, self.consortium.cluster_id) {
+        for (stem, state) in list_promoted_models(
+            &retained.chain,
+            self.consortium,
+            retained.certificates.len(),
+        ) {
             if let Err(error) = self.export_model(retained, stem, state, true).await? {
                 let omission = format!("the promoted model {}: {error}", state.model.hash);
                 omissions.insert((retained.certificates.len() as u64, omission));

@@ -215,11 +215,14 @@ impl Verifier<'_> {
 
     /// Checks that each promotion names the model of its round, and the files of those models.
     fn verify_promotions(&mut self) -> anyhow::Result<()> {
-        let (Some(chain), cluster_id) = (self.chain, self.consortium.cluster_id) else {
+        let (Some(chain), cluster_id) = (self.chain, Digest(self.consortium.get_task_id().0))
+        else {
             return Ok(());
         };
         chain.verify_promotions(cluster_id, &self.index.certificates)?;
-        for (stem, state) in list_promoted_models(chain, cluster_id) {
+        for (stem, state) in
+            list_promoted_models(chain, self.consortium, self.index.certificates.len())
+        {
             let result = self.verify_model_files(&stem, state)?;
             let hash = state.model.hash;
             (self.lines).push(format!("{result}: the promoted model {hash}"));

@@ -10,7 +10,7 @@ use clap::Args;
 use proofgate_client::{Operator, Proposals};
 use proofgate_core::{
     Digest, ModelState, OperatorRole, encoding,
-    state::{AuthorityError, Operation, SignedProposal},
+    state::{AuthorityError, Operation, OperationError, Promotion, SignedProposal},
     text::escape_text,
 };
 
@@ -103,6 +103,7 @@ impl ApproveOptions {
             target.read_models(&proposal)?;
             print_proposal(&proposal, None)?;
             check_approved_count(&proposal, approved_count)?;
+            list_own_promotions(&proposal)?;
             self.confirm_approval()?;
             operator.sign_proposal(&mut proposal)?;
             write_proposal(&target.proposal, &proposal)?;
@@ -126,6 +127,20 @@ impl ApproveOptions {
         }
         let approved_count = state.operator_chain.list_approved_orders().count() as u64;
         check_approved_count(&proposal, approved_count)?;
+        // Nobody can compare a hash by eye with that of a round.
+        let own_task = operator
+            .get_session()
+            .get_committees()
+            .get_latest()
+            .cluster_id;
+        for promotion in list_own_promotions(&proposal)? {
+            let (round, tag) = (promotion.round, &promotion.tag);
+            ensure!(
+                promotion.source_cluster != own_task
+                    || operator.create_promotion(round, tag).await? == *promotion,
+                OperationError::UncertifiedModel(round)
+            );
+        }
         self.confirm_approval()?;
         operator.sign_proposal(&mut proposal)?;
         match parse_id(&target.proposal) {
@@ -276,6 +291,27 @@ fn check_approved_count(proposal: &SignedProposal, expected: u64) -> anyhow::Res
         "the proposal follows {found} approved orders, and the cluster has {expected}; propose it again"
     );
     Ok(())
+}
+
+/// Lists the promotions in `proposal` of models that their own tasks have trained. No certificate checks any other, so
+/// it fails for one unless the proposal is a restore, which loads the initial model.
+fn list_own_promotions(proposal: &SignedProposal) -> anyhow::Result<Vec<&Promotion>> {
+    let (mut promotions, mut restored_tasks) = (Vec::new(), Vec::new());
+    for (task, operation) in proposal.operations.iter().map(Operation::split_task) {
+        let id = task.map_or(proposal.approvals.proposal.cluster_id, |it| Digest(it.id.0));
+        match operation {
+            Operation::LoadModel { .. } => restored_tasks.push(id),
+            Operation::Promote(promotion) if promotion.source_cluster == id => {
+                promotions.push(promotion)
+            }
+            Operation::Promote(_) => ensure!(
+                restored_tasks.contains(&id),
+                "only a restore may promote a model of another cluster; nothing is signed"
+            ),
+            _ => {}
+        }
+    }
+    Ok(promotions)
 }
 
 /// Returns whether `operation` names a model that the cluster cannot have.

@@ -237,6 +237,15 @@ async fn gap_is_an_alarm_and_fails_the_verification() {
         ));
     }
 
+    // The export ends before the round of a promotion.
+    cluster.run_operator(&format!("promote {round} --tag production"));
+    let salvage = "proofgate audit salvage --archive copy --output export";
+    let script =
+        format!("{UPDATE} --since {round}; rm copy/*/certificates/0000000002-*; {salvage}");
+    copy.expect_error(&script, "certificate of round 2");
+    let verified = copy.run_script("proofgate audit verify-export export");
+    assert_contains(&verified, "verified: the promoted model");
+
     for command in [
         "operator export --output s3://bucket/export",
         "model get --output s3://bucket/model",

@@ -2,7 +2,10 @@
 
 use std::{process::Stdio, time::Duration};
 
-use proofgate_core::{Role, RoundSettings};
+use proofgate_core::{
+    Digest, Role, RoundSettings,
+    state::{Operation, Promotion},
+};
 use proofgate_sim::workload::Topology;
 
 use crate::{
@@ -88,6 +91,32 @@ async fn reader_waits_for_a_promotion_that_is_approved_after_its_round_has_expir
     let id = propose(&first, "promote 2 --tag production");
     let expected = "the cluster does not keep model";
     second.expect_error(&format!("proofgate operator approve --yes {id}"), expected);
+
+    // A hacked admin names another model than its round has certified.
+    let mut promotion = (cluster.operator.create_promotion(1, "production").await).unwrap();
+    let proposals = cluster.operator.list_proposals().await.unwrap();
+    promotion.round = 2;
+    for (source_cluster, expected) in [
+        (
+            promotion.source_cluster,
+            "not the one that round 2 has certified",
+        ),
+        (Digest::default(), "only a restore"),
+    ] {
+        let operation = Operation::Promote(Promotion {
+            source_cluster,
+            ..promotion.clone()
+        });
+        let proposal = (cluster
+            .operator
+            .create_proposal(&proposals, vec![operation]))
+        .unwrap();
+        cluster.operator.publish_proposal(&proposal).await.unwrap();
+        let id = proposal.compute_id();
+        second.expect_error(&format!("proofgate operator approve --yes {id}"), expected);
+        let listed = cluster.operator.list_proposals().await.unwrap();
+        assert_eq!(listed.by_id[&id].approvals.signatures.len(), 1);
+    }
 
     // One coordinator signs the first promotion as the latest.
     let (waiting, liar) = (wait_for_promotion(), parse_principal("coordinator-2"));
