@@ -46,14 +46,32 @@ check. So a leader that forks the log cannot pair one branch's acceptances with 
 **5. A receipt has a true sum on an honest disk.** A coordinator signs a batch only if `Round::may_sign_batch` holds in the state that it signs: the state's checked fold covers the batch, and it is the fold that this process has synced. A receipt needs a majority.
 With four coordinators, at least two honest ones have thus synced a true sum with the update. The exception is a round whose certificate a majority has signed, where a receipt promises nothing further.
 
-**6. That sum stays.** A coordinator deletes a fold with fewer participants only after it has synced a later checked one, and never deletes as abandoned the checked fold of its state or the synced one. A blob that another listed fold shares is kept, since a colluding bank could upload
-a body that equals the true sum.
+**6. That sum stays.** Within a process, the checked fold only grows: the state machine never lowers it, and a snapshot must extend it. Across a restart, the signer's record has the head of the signed batches, and a coordinator
+follows a checked fold only in a state that passes through that head. It deletes a fold with fewer participants only after it has synced such a later one. It never deletes as abandoned the synced fold, or any fold of an earlier process.
+A blob is kept while another fold that is listed or being written shares it, since a colluding bank could upload a body that equals the true sum.
 
-**What a liar can still do.** As the leader it can stall the round or have it aborted, as before. It can also name a false sum in `Seal`, which fails the audit; the true one stays on the disks. As an adder it costs two failed folds,
+**7. That sum is used.** The finalizers and the seal take the checked fold whenever it has all acceptances, whatever `Fold` or `Seal` has named.
+
+**What a liar can still do.** As the leader it can stall the round or have it aborted, as before: for example, by logging an acceptance without a fold and losing that body. As an adder it costs two failed folds,
 and a further one whenever its avoidance ends. Two lying sites can agree on a false sum, and then only the audit and the recount remain.
 
 **Liveness with a site lost.** Three coordinators give two further sites, and each has the ingest role. A body needs one holder that answers, and the signatures in the log let a coordinator adopt a base from a single peer.
 Asking two peers to confirm the base would have needed no new command, but would stall a round after one site is lost and another coordinator has lost its disk.
+
+## Review
+
+A model reviewed the first version (`d4dbf16f`) by reading. Steps 1 to 5 held, step 6 did not, and step 7 was missing.
+
+| Finding | Fix | Test |
+|---|---|---|
+| A snapshot could drop the checked fold, which four further requests then deleted as abandoned | A snapshot must extend it | `fold_checks::snapshot_cannot_drop_the_checked_fold` |
+| After a liar's `Fold` with the same count, an honest leader sealed the false sum, and only a recount could repair that | Step 7 | `fold_checks::unchecked_sum_of_a_lying_leader_*` |
+| After a restart, only the leader's word protected the fold behind signed receipts | The signer's head, and no deletion of inherited folds. A durable mark on the fold would add a sync to every receipt | `retention::tests::fold_of_an_earlier_process_*`. The check of the head has no test of its own |
+| A shared blob could be deleted while the true fold was rewritten | Running writes count, and both deletions take one lock | The same |
+| The classes and the round were read under two locks | One lock | None |
+
+Two findings stay open. A round that 0.4 began needs all of its bodies for its first checked fold, and stalls with an alarm if one is lost; adopting its unsigned fold would let any leader pose as 0.4. And a hostile node can make an adder keep
+one sum for each request of the last 3 s, which no budget in bytes limits.
 
 ## Not done
 

@@ -27,21 +27,20 @@ Times from the deadline to the certificate, for eight banks, four coordinators a
 | All | 268 s; 316 s | 124 s |
 | All, and the timeout for hung reads; a debug build | 365 s | 142 s |
 
-**Cost.** After two timeouts, a fold waits up to 160 s at that size for a slow holder. One whose reads hang [reports that itself](hung-holder-gets-the-thin-link-timeout.md). One slow fetch delays a verifier's hedges for the rest of the round.
-
-Requests for folds carry no order, so a delayed one cancels its successor on that coordinator. That is an ordinary failed fold: if no majority is left, the leader repeats it.
+**Cost.** One slow fetch delays a verifier's hedges for the rest of the round.
 
 **A regression, fixed.** Leases shared only a download's success, and repeated a failed one in series. With hung reads at both holders, a model tester's rounds took 54 to 74 s instead of 22 to 39 s. They now share the failure too.
 
 ## Open
 
-Full links caused 9 to 12 elections per round at 6 Mbit/s. The lease now [follows the measured delays](../raft-timers.md), but a leader that measures as slow still resigns: once in a run of `workloads/thin_links.toml`. Each new leader has the submissions verified again, and starts the fold again. So a round ends only once a term outlasts a fold, and nothing guarantees that.
+Full links caused 9 to 12 elections per round at 6 Mbit/s. The lease now [follows the measured delays](../raft-timers.md), but a leader that measures as slow still resigns: once in a run of `workloads/thin_links.toml`. Each new leader had the submissions verified again, and started the fold again.
 
-A leader could decline to resign during a slow fold, but one whose own link makes the folds time out would then stay. Continuing a fold under a new leader would need the same holders and bodies. Neither was tried.
+That part is fixed: the evidence is in the log, and a new leader [continues the running folds](../pipelined-folds.md), which have no timeout any more. The three fixes of folds in the table above are gone with it. The runs at 6 and 10 Mbit/s
+were not repeated.
 
 In one of these runs, banks that had moved between congested nodes raised `unreachable_from_banks`. A bank names each node whose status is over 1 s late, and the queue of a full link can be longer
 (`stall_reports::known_issue_node_behind_a_full_link_*`). No fix was tried.
 
-**Tests.** `folding::known_issue_fold_on_thin_links_survives_elections` shows the open part, with the elections as its input. The fixes have `folding::fold_on_thin_links_*`,
-`folding::fold_completes_although_its_holders_are_silent_in_turn`, `finalization::mask_sums_are_prefetched_only_for_a_set_that_may_be_final`, `recovery::bulk_call_times_out_only_once_the_link_is_idle` and `fetch_state::tests`.
-Further tests are `recovery::bulk_call_on_a_busy_link_*`, `folds::each_request_for_a_fold_cancels_the_running_one`, `fetch::tests` and `relay::tests`. The last checks when a call is relayed, without a connection.
+**Tests.** The fixes have `folding::slow_fold_is_never_restarted`, `folding::new_leader_continues_the_folds_of_the_previous_one`,
+`folds::verdicts_and_a_running_fold_outlive_their_leader`, `finalization::mask_sums_are_prefetched_only_for_a_set_that_may_be_final`, `recovery::bulk_call_times_out_only_once_the_link_is_idle` and `fetch_state::tests`.
+Further tests are `recovery::bulk_call_on_a_busy_link_*`, `fetch::tests` and `relay::tests`. The last checks when a call is relayed, without a connection.

@@ -97,7 +97,7 @@ impl Finalizer {
 
     /// Returns a value that changes whenever a change of `round` may need a step.
     pub fn get_trigger(round: &Round) -> impl PartialEq + use<> {
-        (round.is_complete(), round.fold, round.masked_sum)
+        (round.is_complete(), round.find_complete_sum())
     }
 
     /// Returns the seal that a majority has signed.
@@ -257,7 +257,7 @@ impl Finalizer {
         if !round.is_complete() {
             return tasks;
         }
-        let masked_sum = find_masked_sum(round);
+        let masked_sum = round.find_complete_sum();
         // A majority of signatures thus shows that its signers can release their mask sums.
         if self.tasks.contains_key(&Task::SignSeal) || (sums.is_some() && masked_sum.is_some()) {
             tasks.insert(Task::SignSeal);
@@ -409,11 +409,4 @@ fn may_be_final(round: &Round) -> bool {
     round.ledger.get_accepted_count() >= round.announcement.statement.min_participants
         && (round.list_needed_bodies())
             .all(|it| it.status != AttemptStatus::Pending || it.holders.is_empty())
-}
-
-/// Returns the masked sum of the complete accepted set, once the log has it. It is then durable on a majority.
-fn find_masked_sum(round: &Round) -> Option<BlobRef> {
-    let complete =
-        (round.fold).filter(|fold| fold.participant_count == round.ledger.get_accepted_count());
-    round.masked_sum.or(complete.map(|fold| fold.masked_sum))
 }

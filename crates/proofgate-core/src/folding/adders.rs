@@ -9,7 +9,6 @@ use super::{Adder, FoldError, FoldPlan};
 use crate::{
     NodeRegistry, Principal, SiteId,
     closing::ClusterHealth,
-    state::Attempt,
     timeouts::{Backoff, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT},
 };
 
@@ -119,9 +118,12 @@ impl<'a> AdderSelection<'a> {
         }
     }
 
-    /// Returns two adders at different sites for the body of `attempt`, if there are any.
-    pub fn select_adders(&mut self, attempt: &Attempt) -> Option<(Adder, Adder)> {
-        let holders = BTreeSet::from_iter(attempt.holders.iter().map(|holder| holder.node));
+    /// Returns two adders at different sites for a body on `holders`, if there are any.
+    pub fn select_adders(
+        &mut self,
+        holders: impl Iterator<Item = Principal>,
+    ) -> Option<(Adder, Adder)> {
+        let holders = BTreeSet::from_iter(holders);
         let usable = self.usable.iter().map(|&(node, _)| node);
         let source = (usable.chain(self.last_resort)).find(|node| holders.contains(node))?;
         let select_adder = |excluded_site: Option<SiteId>| {

@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, time::Duration};
 use super::Adder;
 use crate::timeouts::{AdaptiveTimeout, Timeouts};
 
-/// The bytes per second of a bank's link of 100 Mbit/s. A body waits for its fold no longer than for its upload at
-/// this rate, and no coordinator syncs more, however large a sum is.
-const SUM_RATE: f64 = 12.5e6;
+/// The most bytes of folds that a coordinator syncs per second, however large a sum is. A body thus waits for its
+/// fold no longer than for its upload at 80 Mbit/s.
+const SUM_RATE: f64 = 10e6;
 /// The bytes per second at which a healthy node reads bodies from another site.
 const SOURCE_RATE: f64 = 100e6;
 /// The longest pause after a slow fold, which may only have waited for the end of an outage.

@@ -88,6 +88,12 @@ impl FoldPlan {
         (self.count_participants()).saturating_sub(self.adders.len() as u32)
     }
 
+    /// Returns whether `other` differs from this plan in its hedge delay at most.
+    pub fn has_same_work(&self, other: &Self) -> bool {
+        (self.accepted_count, &self.pending, &self.adders)
+            == (other.accepted_count, &other.pending, &other.adders)
+    }
+
     /// Lists both adders of each body.
     pub fn list_adders(&self) -> impl Iterator<Item = Adder> {
         (self.adders.iter()).flat_map(|&(first, second)| [first, second])

@@ -30,13 +30,20 @@ impl StoredFold {
 pub struct FoldRetention {
     /// The latest write is last.
     stored: Vec<StoredFold>,
+    /// The folds whose writes are running.
+    writing: Vec<StoredFold>,
+    /// The folds of earlier processes. One may back receipts that a lying leader hides, so none counts as abandoned.
+    inherited: Vec<BlobRef>,
 }
 
 impl FoldRetention {
     /// Starts with the folds of earlier processes, in any order.
-    pub fn new(mut stored: Vec<StoredFold>) -> Self {
-        stored.sort_by_key(StoredFold::get_position);
-        Self { stored }
+    pub fn new(stored: Vec<StoredFold>) -> Self {
+        Self {
+            inherited: Vec::from_iter(stored.iter().map(|it| it.fold.masked_sum)),
+            writing: Vec::new(),
+            stored,
+        }
     }
 
     /// Returns whether `fold` is on the disk.
@@ -44,13 +51,17 @@ impl FoldRetention {
         self.stored.contains(&fold)
     }
 
-    /// Returns whether any fold on the disk has the blob `sum`.
+    /// Returns whether any fold that is on the disk or being written has the blob `sum`.
     pub fn has_sum(&self, sum: BlobRef) -> bool {
-        self.stored.iter().any(|it| it.fold.masked_sum == sum)
+        (self.stored.iter().chain(&self.writing)).any(|it| it.fold.masked_sum == sum)
     }
 
     /// Notes that the write of `fold` has ended.
     pub fn record_write(&mut self, fold: StoredFold) {
+        if let Some(index) = self.writing.iter().position(|&it| it == fold) {
+            self.writing.swap_remove(index);
+        }
+        self.stored.retain(|&it| it != fold);
         self.stored.push(fold);
     }
 
@@ -73,13 +84,13 @@ impl FoldRetention {
             .into_iter()
             .chain([next.fold])
             .map(|it| it.masked_sum);
-        let needed = Vec::from_iter(needed.chain(kept.iter().copied()));
+        let needed = Vec::from_iter(needed.chain(kept.iter().chain(&self.inherited).copied()));
         let unlogged = (self.stored.iter().copied())
             .filter(|it| it.round == next.round && !needed.contains(&it.fold.masked_sum));
         unlogged.rev().skip(KEPT_UNLOGGED_COUNT).collect()
     }
 
-    /// Removes and returns the `candidates` that are abandoned, and forgets `next` until its write has ended. Unless
+    /// Removes and returns the `candidates` that are abandoned, and notes that the write of `next` starts. Unless
     /// there are no candidates, `logged` must have been read after a read barrier that began after they were listed.
     pub fn take_abandoned(
         &mut self,
@@ -88,6 +99,7 @@ impl FoldRetention {
         logged: Option<Fold>,
     ) -> Vec<StoredFold> {
         self.stored.retain(|&it| it != next);
+        self.writing.push(next);
         let sums = candidates.iter().map(|it| it.fold.masked_sum);
         let sums = Vec::from_iter(sums.filter(|&sum| Some(sum) != logged.map(|it| it.masked_sum)));
         Vec::from_iter((self.stored).extract_if(.., |it| sums.contains(&it.fold.masked_sum)))
@@ -99,6 +111,29 @@ mod tests {
     use rand::{RngExt, SeedableRng, rngs::StdRng, seq::SliceRandom};
 
     use super::*;
+
+    /// A lying leader hides the fold behind signed receipts from the restarted coordinator, and requests others.
+    #[test]
+    fn fold_of_an_earlier_process_and_a_sum_that_is_being_rewritten_are_kept() {
+        let create_fold = |participant_count, label: u8| StoredFold {
+            round: 1,
+            fold: Fold {
+                participant_count,
+                masked_sum: BlobRef::compute(&[label]),
+            },
+        };
+        let receipted = create_fold(9, 0);
+        let mut retention = FoldRetention::new(vec![receipted]);
+        for next in (0..8).map(|label| create_fold(1, label)) {
+            let candidates = retention.list_candidates(next, &[], None);
+            retention.take_abandoned(next, &candidates, None);
+            retention.record_write(next);
+        }
+        assert!(retention.has_fold(receipted));
+        retention.take_abandoned(receipted, &[], None);
+        assert!((retention.take_superseded(1, Some(receipted.fold))).contains(&create_fold(1, 0)));
+        assert!(retention.has_sum(receipted.fold.masked_sum));
+    }
 
     /// A leader requests folds and recounts, of which some reach the log. The applied state lags, and a power loss
     /// moves it back and shuffles the directory.
@@ -144,8 +179,9 @@ mod tests {
                     logged.is_none_or(|fold| retention.has_fold(StoredFold { round: 1, fold }));
                 assert!(is_kept, "seed {seed}");
                 // The base, the applied fold and the new one are kept too.
+                let is_new = |it: &&StoredFold| !retention.inherited.contains(&it.fold.masked_sum);
                 assert!(
-                    retention.stored.len() <= KEPT_UNLOGGED_COUNT + 3,
+                    retention.stored.iter().filter(is_new).count() <= KEPT_UNLOGGED_COUNT + 3,
                     "seed {seed}"
                 );
             }

@@ -106,7 +106,7 @@ impl FoldScheduler {
         (
             (round.phase, round.clock.get_remaining_ms()),
             (foldable_count, is_verified(round, foldable_count)),
-            (round.ledger.get_accepted_count(), round.fold),
+            (round.ledger.get_accepted_count(), round.find_latest_fold()),
         )
     }
 
@@ -123,6 +123,40 @@ impl FoldScheduler {
     /// Lists the holders that have kept failing for so long that their banks should upload again.
     pub fn list_unreadable_holders(&self) -> impl Iterator<Item = Principal> {
         self.failures.list_unreadable_holders()
+    }
+
+    /// Adds `plan` of an earlier leader to the pipeline, if it fits there. Returns what to ask the coordinators for.
+    pub fn resume_fold(
+        &mut self,
+        round: &Round,
+        inputs: FoldInputs<'_>,
+        plan: &FoldPlan,
+        now: Duration,
+    ) -> Option<(u64, Arc<FoldPlan>)> {
+        let (base_count, pending) = self.find_base(round);
+        let added = plan.find_unaccepted(round)?.strip_prefix(pending)?;
+        let queued = added
+            .iter()
+            .copied()
+            .filter(|&id| inputs.queue.contains(id));
+        let decisions = inputs.queue.create_decisions(queued);
+        if plan.count_base_participants() != base_count || decisions.submissions != added {
+            return None;
+        }
+        let fold = self.create_fold(round, inputs, (plan.clone(), decisions), now);
+        let resumed = (self.allocate_id(), fold.plan.clone());
+        self.pipeline.push(fold);
+        Some(resumed)
+    }
+
+    /// Returns the length of the sequence on which the next fold builds, and its submissions that are still pending.
+    fn find_base(&self, round: &Round) -> (u32, &[SubmissionId]) {
+        self.pipeline
+            .last()
+            .map_or((round.count_checked(), &[]), |fold| {
+                let pending = fold.plan.find_unaccepted(round).unwrap_or_default();
+                (fold.plan.count_participants(), pending)
+            })
     }
 
     /// Records `event`, if there is one, and returns the next actions.
@@ -277,14 +311,14 @@ impl FoldScheduler {
             }
         }
         let is_due = round.is_ready_to_seal() || round.phase == Phase::Sealed;
-        if let Some(fold) = round.fold.filter(|_| is_due && self.seal_id.is_none())
-            && fold.participant_count == round.ledger.get_accepted_count()
-            && round.masked_sum != Some(fold.masked_sum)
-            && (round.phase != Phase::Sealed || round.count_checked() == fold.participant_count)
+        if let Some(masked_sum) = round.find_complete_sum()
+            && is_due
+            && self.seal_id.is_none()
+            && round.masked_sum != Some(masked_sum)
         {
             let seal = RoundCommand::Seal {
-                participant_count: fold.participant_count,
-                masked_sum: fold.masked_sum,
+                participant_count: round.ledger.get_accepted_count(),
+                masked_sum,
             };
             let id = self.allocate_id();
             self.seal_id = Some(id);
@@ -304,16 +338,13 @@ impl FoldScheduler {
         inputs: FoldInputs<'_>,
         now: Duration,
     ) -> Option<FoldAction> {
-        let previous = self.pipeline.last().map(|fold| fold.plan.clone());
-        let base_count = previous.as_ref().map(|plan| plan.count_participants());
-        let base_count = base_count.unwrap_or(round.count_checked());
-        let pending = previous.as_ref().and_then(|it| it.find_unaccepted(round));
-        let pending = pending.unwrap_or_default();
+        let (base_count, pending) = self.find_base(round);
+        let pending = &pending.to_vec()[..];
         let mut bodies = Vec::from_iter(list_foldable(round, inputs.queue));
         let is_final = is_verified(round, bodies.len()) || round.phase == Phase::Sealed;
         let planned_banks = BTreeSet::from_iter(pending.iter().map(|id| id.bank));
         bodies.retain(|attempt| !planned_banks.contains(&attempt.id.bank));
-        let needs_recount = self.needs_recount && previous.is_none();
+        let needs_recount = self.needs_recount && self.pipeline.is_empty();
         let has_unchecked = base_count < round.ledger.get_accepted_count();
         if round.certificate.is_some() || (bodies.is_empty() && !has_unchecked && !needs_recount) {
             return None;
@@ -408,33 +439,49 @@ impl FoldScheduler {
         selection.last_resort = last_resort;
         // A fold holds a prefix of the acceptances, so it needs all that its base lacks.
         let mut adders = (round.ledger.list_accepted(base_count as usize))
-            .map(|attempt| selection.select_adders(attempt))
+            .map(|attempt| selection.select_adders(inputs.queue.list_holders(attempt)))
             .collect::<Option<Vec<_>>>()?;
         let candidates: BTreeMap<_, _> = (bodies.iter())
-            .filter_map(|attempt| Some((attempt.id, selection.select_adders(attempt)?)))
+            .filter_map(|attempt| {
+                Some((
+                    attempt.id,
+                    selection.select_adders(inputs.queue.list_holders(attempt))?,
+                ))
+            })
             .collect();
         let decisions = inputs.queue.create_decisions(candidates.keys().copied());
         adders.extend(decisions.submissions.iter().map(|id| candidates[id]));
-        let mut plan = FoldPlan {
+        let plan = FoldPlan {
             accepted_count: round.ledger.get_accepted_count(),
             pending: [pending, &decisions.submissions].concat(),
             adders,
             hedge_delay: Duration::ZERO,
         };
+        (!plan.adders.is_empty()).then(|| self.create_fold(round, inputs, (plan, decisions), now))
+    }
+
+    /// Returns the next fold, on top of the pipeline, with the hedge delay of this leader.
+    fn create_fold(
+        &self,
+        round: &Round,
+        inputs: FoldInputs<'_>,
+        (mut plan, decisions): (FoldPlan, Decisions),
+        now: Duration,
+    ) -> ScheduledFold {
         let (sum_length, timeouts) = (get_sum_length(round), &inputs.health.timeouts);
         plan.hedge_delay =
             (self.pacer).compute_hedge_delay(plan.list_adders(), sum_length, timeouts);
-        (!plan.adders.is_empty()).then(|| ScheduledFold {
+        ScheduledFold {
             id: self.next_id + 1,
             parent_id: self.pipeline.last().map(|fold| fold.id),
-            is_recount: base_count < round.count_checked(),
+            is_recount: plan.count_base_participants() < round.count_checked(),
             plan: plan.into(),
             decisions,
             started_at: now,
             late_nodes: BTreeSet::new(),
             stored: None,
             is_committing: false,
-        })
+        }
     }
 }
 
@@ -447,7 +494,7 @@ fn list_foldable<'a>(
     round: &'a Round,
     queue: &'a AcceptanceQueue,
 ) -> impl Iterator<Item = &'a Attempt> {
-    (queue.list_pending(round)).filter(|attempt| !attempt.holders.is_empty())
+    (queue.list_pending(round)).filter(|attempt| queue.list_holders(attempt).next().is_some())
 }
 
 /// Returns whether `round` is closed, and each of its pending submissions waits only for a fold.

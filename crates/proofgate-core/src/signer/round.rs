@@ -37,6 +37,11 @@ impl Signer {
         })
     }
 
+    /// Checks that the acceptances in `state` extend those that the signer has signed.
+    pub fn check_batches(&mut self, state: &ClusterState) -> Result<(), Denial> {
+        self.follow_batches(state).map(drop)
+    }
+
     /// Signs the seal of the complete accepted set. The caller has seen that its sum is durable.
     pub fn sign_seal(&mut self, state: &ClusterState) -> Result<Unsynced<Signed<Seal>>, Denial> {
         let (round, open) = self.follow_batches(state)?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::{Fold, Round};
-use crate::{Digest, Endorsed, Statement, SubmissionId};
+use crate::{BlobRef, Digest, Endorsed, Statement, SubmissionId};
 
 /// A coordinator's statement that it has synced the sum of a sequence of submissions. It has derived their weights
 /// itself, and has had each part of the sum from two sites or from an earlier such fold.
@@ -46,6 +46,22 @@ impl Round {
         (self.get_checked_fold()).map_or(0, |checked| checked.fold.participant_count)
     }
 
+    /// Returns the latest sum in the log. An unchecked one counts only if it has more acceptances than the checked one.
+    pub fn find_latest_fold(&self) -> Option<Fold> {
+        let sealed = self.masked_sum.map(|masked_sum| Fold {
+            participant_count: self.ledger.get_accepted_count(),
+            masked_sum,
+        });
+        let checked = self.get_checked_fold().map(|checked| checked.fold);
+        (self.fold.into_iter().chain(sealed).chain(checked)).max_by_key(|it| it.participant_count)
+    }
+
+    /// Returns the sum of all acceptances so far, if the log has it.
+    pub fn find_complete_sum(&self) -> Option<BlobRef> {
+        let is_complete = |fold: &Fold| fold.participant_count == self.ledger.get_accepted_count();
+        Some(self.find_latest_fold().filter(is_complete)?.masked_sum)
+    }
+
     /// Returns whether a coordinator whose disk holds `synced` may sign the batch at `index`. Once a majority has
     /// signed the end of the round, no receipt needs a sum.
     pub fn may_sign_batch(&self, index: u32, synced: Option<CheckedFold>) -> bool {
@@ -55,9 +71,21 @@ impl Round {
             .iter()
             .take((index as usize).saturating_add(1));
         let required_count: usize = batches.map(|batch| batch.leaves.len()).sum();
-        (self.certificate.as_ref()).is_some_and(|it| self.is_endorsed(it))
+        self.has_signed_end()
             || (synced == self.get_checked_fold()
                 && required_count <= self.count_checked() as usize)
+    }
+
+    fn has_signed_end(&self) -> bool {
+        (self.certificate.as_ref()).is_some_and(|it| self.is_endorsed(it))
+    }
+
+    /// Returns whether this round of a snapshot has the checked fold of `own` or one that extends it, or needs none.
+    /// The leader may hold receipts for that fold which it has kept out of the log.
+    pub(super) fn keeps_checked_fold(&self, own: &Self) -> bool {
+        let [kept, checked] =
+            [self, own].map(|it| it.ledger.accepted.get(..own.count_checked() as usize));
+        self.has_signed_end() || (self.count_checked() >= own.count_checked() && kept == checked)
     }
 
     /// Returns whether a majority has signed `signed`, and it sums the first acceptances of this round.

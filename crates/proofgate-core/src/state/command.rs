@@ -95,6 +95,8 @@ pub enum RoundCommand {
     },
     /// Records a fold that a majority has signed, unless a later one is recorded or it is not of the first acceptances.
     CheckFold(Arc<Endorsed<CheckedFold>>),
+    /// Changes no state. It gives every coordinator the evidence of submissions that now wait for their fold.
+    Verify(Decisions),
 }
 
 /// The sum of the masked updates of a round's first acceptances, durable on a majority of coordinators.

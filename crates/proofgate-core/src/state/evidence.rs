@@ -40,7 +40,9 @@ impl ClusterState {
             }
             Command::Round(
                 number,
-                RoundCommand::Decide(decisions) | RoundCommand::Accept { decisions, .. },
+                RoundCommand::Decide(decisions)
+                | RoundCommand::Verify(decisions)
+                | RoundCommand::Accept { decisions, .. },
             ) => self.check_decisions(*number, &decisions.submissions, &decisions.evidence),
             Command::Batch(batch) => {
                 for reports in &batch.reports {

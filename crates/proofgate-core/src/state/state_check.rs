@@ -626,6 +626,8 @@ impl Round {
             }
             _ => true,
         };
-        self.announcement == own.announcement && own_ledger.list_accepted(0).all(is_kept)
+        self.announcement == own.announcement
+            && own_ledger.list_accepted(0).all(is_kept)
+            && self.keeps_checked_fold(own)
     }
 }

@@ -184,6 +184,22 @@ fn dead_upload_costs_about_16_seconds_at_any_size() {
     }
 }
 
+/// The peak of the consortium's round, 80 updates per second, with 20,000,000 parameters.
+#[test]
+fn folds_move_under_a_tenth_of_the_bodies_between_sites_with_few_nodes_or_many() {
+    for ingest_count in [8, 48] {
+        let scenario = Scenario {
+            ingest_count,
+            bank_count: 800,
+            bank_rates: vec![1_000.0 * MBIT],
+            burst: Duration::from_secs(10),
+            ..create_large_model()
+        };
+        let report = run_scenario(&scenario.with_rate(&[Kind::Cpu], 1_600.0 * MIB));
+        assert!(report.fold_traffic_ratio < 0.1);
+    }
+}
+
 fn draw_scenario(seed: u64) -> Scenario {
     let mut rng = StdRng::seed_from_u64(seed);
     let kinds = [LINK, &[Kind::Cpu], &[Kind::Disk]];

@@ -55,6 +55,8 @@ pub struct Report {
     pub false_refusal_count: usize,
     pub election_count: u32,
     pub failed_fold_count: u32,
+    /// The sums and bodies that folds have moved between sites, divided by the number of banks.
+    pub fold_traffic_ratio: f64,
     /// The copies of bodies that coordinators have stored.
     pub coordinator_body_count: u32,
     pub alarms: BTreeSet<&'static str>,

@@ -128,3 +128,40 @@ fn one_coordinator_can_neither_fail_a_fold_nor_choose_the_blame() {
         assert_matches!(&outcomes, [_, None, Some(FoldOutcome::Stored(_))]);
     }
 }
+
+/// The leader has the signatures on the receipts, and has kept them out of the log.
+#[test]
+fn snapshot_cannot_drop_the_checked_fold() {
+    let (scenario, _) = Scenario::start_folded();
+    let (own, consortium) = (&scenario.cluster.state, create_consortium(3));
+    let mut snapshot = own.clone();
+    snapshot.check_snapshot(&consortium, own).unwrap();
+    let round = snapshot.round.as_mut().unwrap();
+    (round.fold, round.checked_fold) = (None, None);
+    let error = snapshot.check_snapshot(&consortium, own).unwrap_err();
+    assert!(error.to_string().contains("receipts"), "{error}");
+}
+
+#[test]
+fn unchecked_sum_of_a_lying_leader_is_neither_unmasked_nor_kept_in_the_seal() {
+    let (participant_count, masked_sum) = (2, create_blob(&"false"));
+    let fold = Fold {
+        participant_count,
+        masked_sum,
+    };
+    let seal = RoundCommand::Seal {
+        participant_count,
+        masked_sum,
+    };
+    for command in [RoundCommand::Fold(fold), seal] {
+        let (mut scenario, checked) = Scenario::start_folded();
+        scenario.cluster.close();
+        scenario.cluster.apply_to_round(command);
+        assert_eq!(
+            scenario.cluster.get_round().find_complete_sum(),
+            Some(checked)
+        );
+        scenario.step(None);
+        assert_eq!(scenario.cluster.get_round().masked_sum, Some(checked));
+    }
+}

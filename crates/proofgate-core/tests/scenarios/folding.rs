@@ -57,7 +57,7 @@ impl Scenario {
     }
 
     /// Starts with a fold of the two acceptances in the log.
-    fn start_folded() -> (Self, BlobRef) {
+    pub fn start_folded() -> (Self, BlobRef) {
         let mut scenario = Self::start();
         let fold = scenario.start_fold();
         assert_eq!(fold.describe(), (0, 2, vec![1, 2]));
@@ -66,7 +66,7 @@ impl Scenario {
     }
 
     /// Steps the scheduler, and applies its commands. Returns the fold that it starts.
-    fn step(&mut self, event: Option<(u64, FoldEvent)>) -> Option<StartedFold> {
+    pub fn step(&mut self, event: Option<(u64, FoldEvent)>) -> Option<StartedFold> {
         let inputs = FoldInputs {
             health: &self.leader.health,
             registry: &self.cluster.state.registry,
@@ -86,10 +86,9 @@ impl Scenario {
 
     fn commit(&mut self, id: u64, commands: Vec<RoundCommand>) -> Option<StartedFold> {
         for command in commands {
-            if let RoundCommand::Accept { decisions, .. } = &command {
-                self.queue.remove_submissions(&decisions.submissions);
-            }
-            self.cluster.apply_to_round(command);
+            let command = Command::Round(1, command);
+            self.queue.follow_command(&self.cluster.state, &command);
+            self.cluster.apply(command);
         }
         self.step(Some((id, FoldEvent::Committed)))
     }
@@ -138,7 +137,11 @@ impl Scenario {
         let id = get_id(&submission);
         let decisions = create_decisions(&self.cluster.state, &[(proof, id)]);
         let mut command = Command::Round(1, RoundCommand::Decide(decisions));
-        (self.queue).defer_acceptances(&self.cluster.state, &mut command);
+        // This coordinator learns of it from the log, as a follower does.
+        let verify =
+            AcceptanceQueue::default().defer_acceptances(&self.cluster.state, &mut command);
+        self.queue
+            .follow_command(&self.cluster.state, &verify.unwrap());
         self.cluster.apply(command);
         assert_eq!(self.get_status(id), AttemptStatus::Pending);
         id
@@ -270,6 +273,64 @@ fn slow_fold_is_never_restarted() {
         assert_eq!(logged_at, duration);
         assert!(fold_count as u64 <= 5 + seconds / 20, "{fold_count} folds");
     }
+}
+
+#[test]
+fn new_leader_continues_the_folds_of_the_previous_one() {
+    let (mut scenario, _) = Scenario::start_folded();
+    scenario.leader.health.timeouts = Timeouts::from_round_trip_ms(200);
+    let earlier = [2, 3].map(|bank| {
+        scenario.verify_body(bank, [1, 2]);
+        scenario.start_fold().plan
+    });
+    scenario.verify_body(4, [1, 2]);
+    scenario.scheduler = FoldScheduler::default();
+    let mut resume = |plan: &FoldPlan| {
+        let inputs = FoldInputs {
+            health: &scenario.leader.health,
+            registry: &scenario.cluster.state.registry,
+            queue: &scenario.queue,
+            audit_failure_count: None,
+        };
+        let (round, now) = (scenario.cluster.get_round(), scenario.leader.now);
+        let resumed = scenario.scheduler.resume_fold(round, inputs, plan, now);
+        resumed.map(|(id, plan)| StartedFold { id, plan })
+    };
+    assert_matches!(resume(&earlier[1]), None);
+    let resumed = earlier.each_ref().map(|plan| resume(plan).unwrap());
+    assert!(resumed[0].plan.has_same_work(&earlier[0]));
+    assert_eq!(scenario.start_fold().describe(), (4, 1, vec![1, 2]));
+    for fold in &resumed {
+        scenario.complete_fold(fold, "sum");
+    }
+    assert_eq!(scenario.get_counts(), (4, 4));
+}
+
+#[test]
+fn fold_starts_before_the_reports_of_its_holders_commit() {
+    let (mut scenario, _) = Scenario::start_folded();
+    let (proof, submission) = scenario.cluster.prepare(2, ProofKind::Valid(0));
+    scenario.cluster.submit(&submission);
+    let (id, state) = (get_id(&submission), &scenario.cluster.state);
+    let report = |node| {
+        create_body_report(
+            scenario.cluster.get_round(),
+            get_ingest(node),
+            id,
+            BodyReport::Stored,
+        )
+    };
+    let mut batch = SubmissionBatch::merge_commands([1, 2].map(report)).remove(0);
+    if let Command::Batch(batch) = &mut batch {
+        (batch.submissions, batch.evidence) =
+            (vec![id], create_decisions(state, &[(proof, id)]).evidence);
+    }
+    scenario.queue.defer_acceptances(state, &mut batch).unwrap();
+    let fold = scenario.start_fold();
+    assert_eq!(fold.describe(), (2, 1, vec![1, 2]));
+    scenario.cluster.apply(batch);
+    scenario.complete_fold(&fold, "second");
+    assert_eq!(scenario.get_counts(), (3, 3));
 }
 
 #[test]

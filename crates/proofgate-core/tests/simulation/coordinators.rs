@@ -218,7 +218,11 @@ impl World {
                     queue: LeaseQueue::new(MIN_VERDICT_SITES, CRASH_QUORUM),
                     stored_cursor: 0,
                     agreements: Vec::new(),
-                    acceptances: AcceptanceQueue::default(),
+                    // A coordinator that has installed a snapshot lacks the queue.
+                    acceptances: match self.rng.random() {
+                        true => self.acceptances.clone(),
+                        false => AcceptanceQueue::default(),
+                    },
                     is_release_0_3: self.rng.random_bool(RELEASE_0_3_PROBABILITY),
                     driver: RoundDriver::new(Duration::ZERO),
                     folds: Folds::default(),
@@ -239,13 +243,17 @@ impl World {
     /// Commits `command`, which has reached the leader.
     pub fn commit_proposal(&mut self, mut command: Command) {
         let mut leader = self.leader.take().expect("only a leader gets proposals");
+        let mut verify = None;
         match (leader.is_release_0_3, &self.head.round) {
             (true, Some(round)) => self.unfolded_round = round.get_number(),
-            _ => (leader.acceptances).defer_acceptances(&self.head, &mut command),
+            _ => verify = (leader.acceptances).defer_acceptances(&self.head, &mut command),
         }
-        self.commit(Entry::Command(command.clone()));
+        for command in verify.into_iter().chain([command.clone()]) {
+            leader.acceptances.follow_command(&self.head, &command);
+            self.acceptances.follow_command(&self.head, &command);
+            self.commit(Entry::Command(command));
+        }
         if let Command::Round(number, RoundCommand::Accept { decisions, .. }) = command {
-            (leader.acceptances).remove_submissions(&decisions.submissions);
             for id in (decisions.submissions.into_iter()).filter(|_| number == leader.round) {
                 leader.queue.push(id);
             }

@@ -82,6 +82,8 @@ pub struct World {
     pub oracle: Oracle,
     /// The latest round in which a leader has acted as release 0.3, and logged acceptances before their fold.
     pub unfolded_round: u64,
+    /// The queue of a follower that has applied every entry.
+    pub acceptances: decision::AcceptanceQueue,
     /// The blob of each fold, by the digests of its announcement and of its submissions.
     pub fold_blobs: BTreeMap<(Digest, Digest), BlobRef>,
     events: BTreeMap<String, u32>,
@@ -116,6 +118,7 @@ impl World {
             operation_count: 0,
             oracle: Oracle::new(&consortium),
             unfolded_round: 0,
+            acceptances: Default::default(),
             fold_blobs: BTreeMap::new(),
             events: BTreeMap::new(),
         }

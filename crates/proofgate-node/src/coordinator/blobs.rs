@@ -308,8 +308,7 @@ impl BlobStore {
         let (essential, retained) = {
             let state = self.applied.read();
             let round = state.round.as_ref();
-            let durable_sum =
-                round.and_then(|round| round.masked_sum.or(round.fold.map(|fold| fold.masked_sum)));
+            let durable_sum = round.and_then(|round| Some(round.find_latest_fold()?.masked_sum));
             // The log may already hold this coordinator's signature on a result that is not yet certified.
             let next_model =
                 round.and_then(|round| Some(round.certificate.as_ref()?.statement.state));

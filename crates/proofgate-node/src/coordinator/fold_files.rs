@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use proofgate_core::{
     BlobRef, Digest,
     folding::{FoldError, FoldRetention, StoredFold},
-    state::{CheckedFold, ClusterState, Fold, Round},
+    state::{CheckedFold, ClusterState, Round},
 };
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 
@@ -23,7 +23,7 @@ pub(super) struct FoldFiles {
     blobs: Arc<BlobStore>,
     /// The folds in the index on the disk.
     retention: Mutex<FoldRetention>,
-    /// Keeps a sum from being written again while it is deleted as abandoned.
+    /// Keeps a sum from being written again while it is deleted.
     deletion_lock: tokio::sync::Mutex<()>,
     /// Signals the end of a write, which can follow the end of its round.
     write_ended: Notify,
@@ -168,7 +168,10 @@ impl FoldFiles {
             (&self.replica.applied, self.synced.subscribe(), None);
         let get_logged = |state: &ClusterState| {
             let round = state.certificates.len() as u64 + 1;
-            (round, state.round.as_ref().and_then(find_logged_fold))
+            (
+                round,
+                state.round.as_ref().and_then(Round::find_latest_fold),
+            )
         };
         loop {
             let find_change = |state: &_| (Some(get_logged(state)) != known).then_some(());
@@ -198,6 +201,7 @@ impl FoldFiles {
                 .borrow_and_update()
                 .filter(is_current)
                 .map(|it| it.fold);
+            let _guard = self.deletion_lock.lock().await;
             let superseded = self.retention.lock().take_superseded(round, latest);
             self.delete_folds(superseded).await;
         }
@@ -214,7 +218,7 @@ impl FoldFiles {
         let applied = &self.replica.applied;
         let find_logged = || {
             applied
-                .inspect_round(next.round, find_logged_fold)
+                .inspect_round(next.round, Round::find_latest_fold)
                 .flatten()
         };
         let (kept, logged) = (self.list_needed(base), find_logged());
@@ -259,13 +263,4 @@ impl FoldFiles {
                 .await;
         }
     }
-}
-
-/// Returns the sealed sum of `round`, or else its latest fold in the log.
-fn find_logged_fold(round: &Round) -> Option<Fold> {
-    let sealed = round.masked_sum.map(|masked_sum| Fold {
-        participant_count: round.ledger.get_accepted_count(),
-        masked_sum,
-    });
-    sealed.or(round.fold)
 }

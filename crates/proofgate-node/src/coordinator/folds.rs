@@ -20,7 +20,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::fold_files::FoldFiles;
+use super::{fold_files::FoldFiles, signing::LocalSigner};
 use crate::{
     leader_connection::LeaderConnection,
     node::{Node, to_retry},
@@ -36,6 +36,7 @@ pub(super) struct FoldRunner {
     node: Arc<Node>,
     replica: Arc<Replica>,
     leader_connection: Arc<LeaderConnection>,
+    signer: LocalSigner,
     pub files: Arc<FoldFiles>,
     /// The latest request is last.
     jobs: Mutex<Vec<Job>>,
@@ -61,12 +62,14 @@ impl FoldRunner {
         node: Arc<Node>,
         replica: Arc<Replica>,
         leader_connection: Arc<LeaderConnection>,
+        signer: LocalSigner,
         files: Arc<FoldFiles>,
     ) -> Arc<Self> {
         Arc::new(Self {
             node,
             replica,
             leader_connection,
+            signer,
             files,
             jobs: Mutex::default(),
         })
@@ -86,6 +89,17 @@ impl FoldRunner {
             join_all(nodes.map(|it| client.connect(&it.endpoint, NODE_LOST_TIMEOUT))).await;
             sleep(QUIET_POLL_INTERVAL).await;
         }
+    }
+
+    /// Lists the requests of round `number` that have not failed here, the shortest sequence first.
+    pub fn list_requests(&self, number: u64) -> Vec<Arc<ComputeFold>> {
+        let jobs = self.jobs.lock();
+        let has_failed =
+            |job: &Job| matches!(job.reply.clone().now_or_never(), Some(FoldReply::Failed(_)));
+        let open = (jobs.iter()).filter(|job| job.get_position().0 == number && !has_failed(job));
+        let mut requests = Vec::from_iter(open.map(|job| job.request.clone()));
+        requests.sort_by_key(|request| request.plan.count_participants());
+        requests
     }
 
     pub async fn handle_compute(
@@ -117,7 +131,9 @@ impl FoldRunner {
         request: ComputeFold,
     ) -> (Arc<OpenCalls>, Shared<BoxFuture<'static, FoldReply>>) {
         let mut jobs = self.jobs.lock();
-        let index = jobs.iter().position(|it| it.request.nonce == request.nonce);
+        let index = jobs.iter().position(|job| {
+            job.request.nonce == request.nonce && job.request.plan.has_same_work(&request.plan)
+        });
         let job = index.map(|index| jobs.remove(index)).unwrap_or_else(|| {
             let (request, calls) = (Arc::new(request), Arc::<OpenCalls>::default());
             let (cancellation, cancelled) = oneshot::channel();
@@ -154,16 +170,19 @@ impl FoldRunner {
             let applied = &self.replica.applied;
             let is_applied = |_: &_| (applied.get_index() >= request.min_log_index).then_some(());
             applied.wait_for_ledger(is_applied).await;
-            let (registry, classes) = {
+            let (registry, parameters, work) = {
                 let state = applied.read();
-                (state.registry.clone(), state.derive_current_classes())
+                let round = state
+                    .round
+                    .as_ref()
+                    .filter(|it| it.get_id() == request.round);
+                let (round, classes) = (
+                    round.ok_or(FoldError::NoMajority)?,
+                    state.derive_current_classes(),
+                );
+                let work = request.plan.derive_work(round, &state.registry, &classes);
+                (state.registry.clone(), round.to_context().parameters, work)
             };
-            let derive_work = |round: &Round| {
-                let work = request.plan.derive_work(round, &registry, &classes);
-                (round.to_context().parameters, work)
-            };
-            let derived = applied.inspect_round(request.round.number, derive_work);
-            let (parameters, work) = derived.ok_or(FoldError::NoMajority)?;
             let work = work.map_err(|error| {
                 tracing::warn!(round = request.round.number, %error, "refused a fold");
                 FoldError::NoMajority
@@ -223,10 +242,21 @@ impl FoldRunner {
                 |state: &_| Some(get_latest(state)).filter(|&it| Some(it) != followed);
             let (round, checked) = applied.wait_for_ledger(find_change).await;
             let position = (round, checked.map_or(0, |it| it.fold.participant_count));
-            let is_same = |job: &&Job| job.get_position() == position && job.reply.peek().is_none();
+            let is_same = |job: &&Job| {
+                job.get_position() == position && job.reply.clone().now_or_never().is_none()
+            };
             let own_delay =
                 (self.jobs.lock().iter().find(is_same)).map(|it| it.request.plan.hedge_delay);
             if let Some(checked) = checked {
+                // After a restart, a lying leader can show a fold that lacks updates with receipts. It must replace none.
+                if (self
+                    .signer
+                    .run_step(|signer, state| signer.check_batches(state)))
+                .is_err()
+                {
+                    sleep(RETRY_DELAY).await;
+                    continue;
+                }
                 let own = timeout(
                     own_delay.unwrap_or_default(),
                     self.files.wait_until_synced(checked),

@@ -13,6 +13,7 @@ use parking_lot::{MappedRwLockReadGuard, Mutex, RwLock, RwLockReadGuard};
 use proofgate_core::{
     BankId, CoordinatorId, Principal, RoundId, TaskId,
     closing::TickTotals,
+    decision::AcceptanceQueue,
     state::{Changes, ClusterState, Command, Phase, Round, RoundClock, RoundCommand, Subject},
     timeouts::Timeouts,
 };
@@ -61,6 +62,10 @@ pub(crate) struct AppliedState {
     /// Receives the alarms for invalid commands, once the replica has started.
     pub(super) monitor: Arc<OnceLock<Arc<Monitor>>>,
     pub(super) commit_timer: Arc<CommitTimer>,
+    /// The submissions that wait for their fold. No other lock is taken under this one.
+    pub acceptances: Mutex<AcceptanceQueue>,
+    /// Signals that the leader has added to them ahead of the log.
+    pub acceptance_deferred: Notify,
 }
 
 impl AppliedState {
@@ -79,6 +84,8 @@ impl AppliedState {
             caught_up_index: Arc::default(),
             clock_index: AtomicU64::new(index),
             tick_totals: Mutex::default(),
+            acceptances: Mutex::default(),
+            acceptance_deferred: Notify::new(),
             monitor: Arc::default(),
             commit_timer: Arc::default(),
         }
@@ -103,6 +110,8 @@ impl AppliedState {
                 caught_up_index: self.caught_up_index.clone(),
                 clock_index: AtomicU64::new(0),
                 tick_totals: Mutex::default(),
+                acceptances: Mutex::default(),
+                acceptance_deferred: Notify::new(),
                 monitor: self.monitor.clone(),
                 commit_timer: self.commit_timer.clone(),
             })
@@ -275,6 +284,7 @@ impl AppliedState {
                         .map_or(Duration::ZERO, |round| round.clock.get_elapsed())
                 };
                 let before = get_elapsed(state);
+                (self.acceptances.lock()).follow_command(self.select_task(state), &command);
                 state.apply_to_task(self.task, command, changes);
                 if let Some(leader) = leader.filter(|_| is_tick) {
                     *self.tick_totals.lock().entry(leader).or_default() +=
@@ -411,6 +421,7 @@ fn is_ledger_only(command: &Command) -> bool {
                 | RoundCommand::Decide(_)
                 | RoundCommand::Fold(_)
                 | RoundCommand::CheckFold(_)
+                | RoundCommand::Verify(_)
                 | RoundCommand::Accept { .. }
         ),
         Command::Endorse { signatures, .. } => signatures

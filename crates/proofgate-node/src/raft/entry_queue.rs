@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use proofgate_core::{
     Body,
-    decision::{AcceptanceQueue, SubmissionBatch},
+    decision::SubmissionBatch,
     encoding::count_bytes,
     state::{Command, Phase},
     timeouts::{BATCH_INTERVAL, compute_entry_interval},
@@ -27,20 +27,19 @@ pub(super) const MAX_ENTRY_BYTES: usize = 2 << 20;
 /// Gives the log index of a proposal, if this coordinator leads.
 pub(super) type EntryQueue = Batcher<Vec<Command>, u64>;
 
-/// Starts the queue. Every decision passes through it, and it moves the acceptances among them to `acceptances`.
-pub(super) fn start_entry_queue(
-    forwarder: Arc<Forwarder>,
-    acceptances: Arc<Mutex<AcceptanceQueue>>,
-) -> EntryQueue {
-    let (state, applied) = (forwarder.applied.clone(), forwarder.applied.clone());
+/// Starts the queue. Every decision passes through it, and it defers the acceptances among them until their fold.
+pub(super) fn start_entry_queue(forwarder: Arc<Forwarder>) -> EntryQueue {
+    let (deferring, applied) = (forwarder.applied.clone(), forwarder.applied.clone());
     let defer_acceptances = move |mut command| {
+        let mut verify = None;
         if matches!(command, Command::Batch(_) | Command::Round(..))
             && !failpoint::trigger("defer_acceptances")
         {
-            let state = state.read();
-            acceptances.lock().defer_acceptances(&state, &mut command);
+            let state = deferring.read();
+            verify = (deferring.acceptances.lock()).defer_acceptances(&state, &mut command);
+            deferring.acceptance_deferred.notify_one();
         }
-        command
+        verify.into_iter().chain([command])
     };
     let commit_duration = Arc::<Mutex<Duration>>::default();
     let latest_duration = commit_duration.clone();
@@ -54,13 +53,16 @@ pub(super) fn start_entry_queue(
         _ => BATCH_INTERVAL / 2,
     };
     let commit = move |proposals: Vec<Vec<_>>| {
-        let commands = proposals.into_iter().flatten().map(&defer_acceptances);
+        let commands = proposals.into_iter().flatten().flat_map(&defer_acceptances);
         let commands = SubmissionBatch::merge_commands(commands);
         let (forwarder, commit_duration) = (forwarder.clone(), commit_duration.clone());
         async move {
             let (mut log_index, start) = (0, Instant::now());
             for entry in split_commands(commands) {
-                log_index = forwarder.commit_as_leader(entry).await?;
+                let acceptances = &forwarder.applied.acceptances;
+                let committed = forwarder.commit_as_leader(entry).await;
+                log_index =
+                    committed.inspect_err(|_| acceptances.lock().forget_unlogged_holders())?;
             }
             *commit_duration.lock() = start.elapsed();
             Ok(log_index)

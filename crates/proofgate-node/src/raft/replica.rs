@@ -6,7 +6,7 @@ use anyhow::bail;
 use openraft::async_runtime::WatchReceiver;
 use proofgate_core::{
     Principal, TaskId,
-    decision::{AcceptanceQueue, BatchBudget},
+    decision::BatchBudget,
     state::{ClusterState, Command},
     timeouts::{BATCH_INTERVAL, READ_INTERVAL, TICK_INTERVAL},
 };
@@ -50,8 +50,6 @@ pub(crate) struct Replica {
     /// The bytes of each ingest role's batches that are on their way into the log.
     pub proposed_bytes: PeerLimiter,
     pub batch_budget: parking_lot::Mutex<BatchBudget>,
-    /// The acceptances that this coordinator has withheld from the log as its leader. No other lock is taken under this one.
-    pub acceptances: Arc<parking_lot::Mutex<AcceptanceQueue>>,
     pub(super) network: Network,
     entries: Arc<EntryQueue>,
     proposals: Batcher<Vec<Command>, u64>,
@@ -157,8 +155,7 @@ impl Replica {
         (log, claims, network, reads): (LogStore, Arc<WriteClaims>, Network, Arc<Batcher<(), u64>>),
     ) -> Arc<Self> {
         let write_forwarder = forwarder.clone();
-        let acceptances = Arc::<parking_lot::Mutex<_>>::default();
-        let entries = Arc::new(start_entry_queue(forwarder.clone(), acceptances.clone()));
+        let entries = Arc::new(start_entry_queue(forwarder.clone()));
         let own_entries = entries.clone();
         let forward = move |proposals: Vec<Vec<_>>| {
             let (request, entries) = (Propose(proposals.concat()), own_entries.clone());
@@ -178,7 +175,6 @@ impl Replica {
             forwarder,
             proposed_bytes: PeerLimiter::new(MAX_ENTRY_BYTES),
             batch_budget: parking_lot::Mutex::default(),
-            acceptances,
             network,
             entries,
             proposals,

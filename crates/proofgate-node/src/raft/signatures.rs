@@ -22,7 +22,7 @@ pub(super) async fn memoize_signatures(applied: &Arc<AppliedState>, commands: &[
             Command::Commit(_)
                 | Command::Submit { .. }
                 | Command::Batch(_)
-                | Command::Round(_, RoundCommand::Accept { .. })
+                | Command::Round(_, RoundCommand::Verify(_) | RoundCommand::Accept { .. })
         )
     };
     let commands: Vec<_> = commands.iter().filter(is_per_submission).collect();

@@ -248,6 +248,27 @@ async fn site_of_the_leader_is_lost_with_unfolded_bodies_and_stays_down() {
     cluster.assert_no_exits();
 }
 
+/// A second verification or a second sum would hang.
+#[tokio::test]
+async fn verdicts_and_a_running_fold_outlive_their_leader() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    // The first round may begin before the ingest nodes are up.
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    let (honest, nodes) = (round.prove_honest(), cluster.list_leader_first().await);
+    (nodes.iter()).for_each(|node| cluster.arm_failpoint(node, "fold_write", "fail"));
+    round.store_bodies(&honest[..1]).await;
+    for &follower in &nodes[1..] {
+        cluster.wait_for_failpoint(follower, "fold_write").await;
+    }
+    cluster.arm_failpoint(ANY_NODE, "sum_requested", "fail");
+    cluster.arm_failpoint(ANY_NODE, "proofs_requested", "hang");
+    cluster.kill_nodes(&nodes[..1]);
+    (nodes.iter()).for_each(|node| cluster.disarm_failpoint(node, "fold_write"));
+    round.expect_receipts(&honest[..1]).await;
+    cluster.assert_no_exits();
+}
+
 /// No signer has sealed a set with these submissions, so the round can go on with other bodies.
 #[tokio::test]
 async fn fold_that_only_a_minority_has_stored_accepts_nothing() {

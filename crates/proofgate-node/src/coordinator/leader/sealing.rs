@@ -36,9 +36,12 @@ impl Leader {
     async fn seal_round(&self, number: u64) {
         let (applied, origin) = (&self.coordinator.applied, Instant::now());
         let mut audit_failures = self.coordinator.audit_failures.clone();
-        let acceptances = &self.coordinator.replica.acceptances;
+        let acceptances = &self.coordinator.applied.acceptances;
         let mut scheduler = FoldScheduler::default();
         let (mut events, mut event, mut handles) = (SelectAll::new(), None, BTreeMap::new());
+        // The coordinators may still be at work on the fold of an earlier leader.
+        let mut inherited = self.coordinator.folds.list_requests(number);
+        let mut nonces = BTreeMap::new();
         loop {
             let (health, failures) = (self.build_health(), *audit_failures.borrow_and_update());
             let registry = applied.read().registry.clone();
@@ -58,7 +61,16 @@ impl Leader {
                     queue: &queue,
                     audit_failure_count: is_current.then_some(failures.count),
                 };
-                let actions = scheduler.step(round, inputs, event.take(), origin.elapsed());
+                let (now, mut actions) = (origin.elapsed(), Vec::new());
+                for request in std::mem::take(&mut inherited) {
+                    if let Some((id, plan)) =
+                        scheduler.resume_fold(round, inputs, &request.plan, now)
+                    {
+                        nonces.insert(id, request.nonce);
+                        actions.push(FoldAction::Start(id, plan));
+                    }
+                }
+                actions.extend(scheduler.step(round, inputs, event.take(), now));
                 (actions, FoldScheduler::get_trigger(round, &queue))
             };
             let Some((actions, trigger)) = applied.inspect_round(number, step) else {
@@ -68,7 +80,8 @@ impl Leader {
             for action in actions {
                 events.push(match action {
                     FoldAction::Start(id, plan) => {
-                        let (outcomes, handle) = abortable(self.run_fold(number, plan));
+                        let nonce = nonces.remove(&id).unwrap_or_else(rand::random);
+                        let (outcomes, handle) = abortable(self.run_fold(number, nonce, plan));
                         handles.insert(id, handle);
                         outcomes.map(move |it| (id, FoldEvent::Replied(it))).boxed()
                     }
@@ -93,6 +106,7 @@ impl Leader {
                 () = applied.wait_for_ledger(find_change) => {}
                 Some(()) = OptionFuture::from(wake) => {}
                 _ = audit_failures.changed() => {}
+                () = applied.acceptance_deferred.notified() => {}
             }
         }
     }
@@ -114,20 +128,24 @@ impl Leader {
             sleep(RETRY_DELAY).await;
             return FoldEvent::CommitFailed;
         }
-        replica.acceptances.lock().remove_submissions(&submissions);
         let requeue = |round: &Round| self.requeue_unverified(round, &submissions);
         self.coordinator.applied.inspect_round(number, requeue);
         FoldEvent::Committed
     }
 
     /// Asks every member for the fold of `plan`, and returns the outcomes of their replies.
-    fn run_fold(&self, round: u64, plan: Arc<FoldPlan>) -> impl Stream<Item = FoldOutcome> + Send {
+    fn run_fold(
+        &self,
+        round: u64,
+        nonce: u64,
+        plan: Arc<FoldPlan>,
+    ) -> impl Stream<Item = FoldOutcome> + Send {
         let (applied, view, start) = (&self.coordinator.applied, self.build_view(), Instant::now());
         let nodes = plan.collect_nodes();
         let (body_count, node_count) = (plan.adders.len(), nodes.len());
         let request = ComputeFold {
             round: applied.get_round_id(round),
-            nonce: rand::random(),
+            nonce,
             min_log_index: applied.get_index(),
             plan,
             nodes: (nodes.into_iter())

@@ -19,8 +19,8 @@ use tokio::{sync::watch, time::sleep};
 use super::{lease_state::Verification, pool::Pool};
 use crate::{
     coordinator::{
-        attestations::Attestor, finalizer::AuditFailures, header_queue::HeaderQueue,
-        signing::LocalSigner,
+        attestations::Attestor, finalizer::AuditFailures, folds::FoldRunner,
+        header_queue::HeaderQueue, signing::LocalSigner,
     },
     ingest::Ingest,
     leader_connection::LeaderConnection,
@@ -36,6 +36,7 @@ pub struct LocalCoordinator {
     pub applied: Arc<AppliedState>,
     pub leader_connection: Arc<LeaderConnection>,
     pub signer: LocalSigner,
+    pub(in crate::coordinator) folds: Arc<FoldRunner>,
     pub attestor: Arc<Attestor>,
     pub headers: Arc<HeaderQueue>,
     pub ingest: Arc<Ingest>,
@@ -119,7 +120,7 @@ impl Leader {
         round: &'a Round,
         id: SubmissionId,
     ) -> Option<&'a Attempt> {
-        let is_queued = self.coordinator.replica.acceptances.lock().contains(id);
+        let is_queued = self.coordinator.applied.acceptances.lock().contains(id);
         (round.ledger.find_attempt(id))
             .filter(|it| it.status == AttemptStatus::Pending && !is_queued)
     }

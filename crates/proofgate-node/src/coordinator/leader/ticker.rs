@@ -83,7 +83,7 @@ impl Leader {
                 }
             }
             let step = |round: &Round| {
-                let queue = self.coordinator.replica.acceptances.lock();
+                let queue = self.coordinator.applied.acceptances.lock();
                 driver.set_verified(queue.list_pending(round).map(|attempt| attempt.id));
                 drop(queue);
                 driver.step(round, &health, event, origin.elapsed())
