@@ -206,9 +206,11 @@ impl World {
             }
         }
         (coordinators.iter()).for_each(|&it| add_bytes(Stage::Write, it, it, sum_bytes));
-        let between_sites = (bytes.iter()).filter(|((_, from, to), _)| get_site(*from) != get_site(*to));
+        let between_sites =
+            (bytes.iter()).filter(|((_, from, to), _)| get_site(*from) != get_site(*to));
         let moved_bytes: f64 = between_sites.map(|(_, (_, count))| count).sum();
-        self.report.fold_traffic_ratio += moved_bytes / sum_bytes / f64::from(self.scenario.bank_count);
+        self.report.fold_traffic_ratio +=
+            moved_bytes / sum_bytes / f64::from(self.scenario.bank_count);
         let parts = (bytes.into_iter()).map(|((_, from, to), (stage, remaining_bytes))| Part {
             stage,
             from,

@@ -1,0 +1,59 @@
+# Pipelining folds, and hedging them
+
+`r` is the round trip between sites. [checked-folds.md](checked-folds.md) has the check that came with this.
+
+## Problem
+
+In 0.4 one fold ran at a time. None started while an acceptance committed, and a pause of 0.2 to 1 s followed each. So a receipt waited for up to 3 `r` and a pause before its fold began. A fold also had four
+timeouts, each of which doubled. One that reached them was discarded, and so was one whose leader changed, although its bytes were the load that had made it slow.
+
+## Design
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| How does a fold name a base that is not durable yet? | By its sequence of submissions, which each coordinator resolves itself | By its hash: nobody knows that before the fold ends |
+| When does the next fold start? | After a sum's length at 10 MB/s, or twice the measured work | The measured work alone: on a fast disk that allows ten folds of 5.5 MB per second, five times the budget of 4 GB synced per round. At 12.5 MB/s a round of 90 s could still sync 4.5 GB |
+| What ends a slow fold? | Nothing. A replacement runs beside it | A timeout on silence, with progress reports through reducers and adders: a hostile or very slow node sends progress forever, so a limit on the duration would be needed as well |
+| When is a replacement useless? | When calls to several sites are late while bytes arrive | Always replacing: on thin links the replacement must read whole bodies, which multiplies the load |
+| How do verdicts outlive a leader? | A command without effect carries them, and each coordinator queues them as it applies it | Keeping them in the state: snapshots would need a further check. The cost is that the evidence is in the log twice |
+
+Two wrong guesses were caught before any measurement. The hedge delay first followed the longer of the latest two folds, so one outage of a minute would have delayed the next hedge by two. And a node that an overdue fold waited for was
+avoided for as long as that fold ran, which deadlocks three nodes when two have each hung once.
+
+The deterministic simulation found that `Accept` and `CheckFold` must share an entry. The overload simulation found that an `Accept` which commits before its predecessor must not drop its evidence.
+
+## Measurements
+
+Development builds on four cores of a busy machine, one run each. The simulator reported too few cores for valid latencies in the later rows, so they overstate the time.
+
+`distant_sites.toml` with 240 banks instead of 1,200, so 16 updates per second, and `r` = 200 ms:
+
+| Code | Receipt p99, s | Published after, s | Turnaround, s | Folds | Their median, p90, ms |
+|---|--:|--:|--:|--:|--:|
+| 0.4's folds | 5.11 | 1.99 | 2.45 | 11 | 524, 1,124 |
+| Pipelined, with connections in advance (`d4dbf16f`) | 3.33 | 1.71 | 1.84 | 127 | 429, 453 |
+| A fold starts before its reports commit | 2.84 | 1.57 | 1.73 | | |
+
+The second row also has the resumable upload and faster masks, and the third the new failure detector. In the third run, a median receipt spent its 2.05 s as follows:
+
+| Stage | ms | `r` |
+|---|--:|--:|
+| The upload and its copy | 430 | 2 |
+| Verdicts and mask claims | 270 | 1 |
+| From the batch's proposal to the receipt | 1,310 | 6.5 |
+
+The last stage has 0.5 `r` for the proposal, 2 for the fold, 1 for the acceptances, 1 for the signatures, 1.5 to log those, and about 0.25 of waiting for a fold. The certificate follows the last batch's arrival at the leader after 5 `r` instead of 6:
+2 for the fold, 1.5 until the followers apply it, and 0.5 each for the seal, the keys and the certificate.
+
+In the overload simulation, at 80 updates of 20,000,000 parameters per second, folds moved 4.0% of the bodies' bytes between sites with 8 ingest nodes, and 3.8% with 48. Folds are paced in time, so a slower arrival
+has a larger share: 90 s allow 17 folds of 12 sums, or 7% for 3,000 banks. Two of its known issues passed with this change alone: the throughput on overloaded CPUs, and the cost of a slow site.
+
+## What remains
+
+| Round trips | Would need |
+|---|---|
+| 1.5 in a receipt, to log its signatures | Receipts that may differ between two resends. The bank guide promises the same one |
+| 1 to 1.5 in both, for the acceptances | Signing a batch [together with its fold](checked-folds.md#not-done) |
+| 0.5 in both | Adders that push their sums, which needs the plan on every ingest node |
+
+Each fold costs a coordinator a pass over the ids of all accepted submissions, three times, and with sizes one over their classes. The pacing counts that as work.
