@@ -23,3 +23,11 @@ and was not among the first 16 functions at 10,000. It is now a binary search; t
 ## What this does not show
 
 At 2,000,000 parameters a commitment has 8 KB, so 30,000 of them take 240 MB in the state, and again in the list of participants. The masks add several milliseconds per update. Neither was measured at this roster.
+
+## 12,000 banks with sizes
+
+The same four sites ran 12,000 banks with log-normal sizes and 16 parameters, at about 120 per second. Four cores were too few, so the run was invalid, and only its profile counts.
+A coordinator took 3.3 ms per update, the leader 4.4 ms, and each 460 MB at most. Half of that time went to the banks' connections.
+
+Only `WeightClasses::assign_weights` grew with the square of the roster, and it had 0.3% of the samples: each fold counts the classes of all accepted banks again. Since then, each fold also derives the classes and hashes the accepted sequence three times.
+By operation counts that is 7 ms per fold at 30,000 banks, or 2% of a core at 2,000,000 parameters, where folds are 0.4 s apart. Neither a snapshot nor a change of leader was timed at this roster.

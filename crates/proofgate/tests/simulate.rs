@@ -159,6 +159,27 @@ async fn every_behavior_has_its_expected_outcome() {
 }
 
 #[tokio::test]
+async fn repeating_updates_are_summed_and_their_cpu_time_is_reported_by_role() {
+    let workload = "seed = 1
+        round = { duration_s = 4, min_participants = 3, dimension = 100000, coordinate_bound = 100 }
+        banks = { count = 3, processes = 1, update = 'repeating' }";
+    let (output, report) = run_simulation(workload).await;
+    assert!(output.status.success(), "{}", describe_output(&output));
+    let (round, cpu) = (&report["rounds"][0], &report["cpu_per_update"]["1"]);
+    assert_eq!(round["honest_in_aggregate"], 3);
+    let [coordinator_ms, ingest_ms, verifier_ms, bank_ms] =
+        ["coordinator_ms", "ingest_ms", "verifier_ms", "bank_ms"]
+            .map(|key| cpu[key].as_f64().unwrap());
+    assert!(ingest_ms == 0.0 && bank_ms > 0.0, "{cpu}");
+    let total_s = 3.0 * (coordinator_ms + verifier_ms) / 1e3;
+    assert!(
+        (total_s - round["service_cpu_s"].as_f64().unwrap()).abs() < 1e-6,
+        "{cpu}"
+    );
+    assert!(cpu["service_switch_count"].as_f64() > Some(0.0), "{cpu}");
+}
+
+#[tokio::test]
 async fn uploads_fail_on_shaped_links() {
     let behaviors = "abandon_upload interrupted_upload exit_after_receipt trickle_upload";
     let workload = format_workload(
