@@ -1,6 +1,7 @@
 //! Every copy of the verified bodies is lost after the deadline, before any is folded.
 
 use proofgate_core::AbortReason;
+use proofgate_proto::bank::Progress;
 
 use crate::support::{ANY_NODE, Cluster, Proven, Round, Setup, wait_until};
 
@@ -23,6 +24,8 @@ async fn upload_to_coordinators(cluster: &Cluster, round: &Round<'_>, submission
         .map(|node| cluster.get_endpoint(node))
         .collect();
     for proven in submissions {
+        let is_needed = async || matches!(round.send_header(proven).await, Progress::NeedsBody(_));
+        wait_until("the request for a lost body", is_needed).await;
         wait_until("an upload", async || {
             round.upload_body(proven, &targets).await
         })
