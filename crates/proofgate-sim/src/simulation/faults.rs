@@ -53,6 +53,8 @@ pub(super) fn prepare_cluster(cluster: &LocalCluster, workload: &Workload) -> an
         })?;
     }
     for node in roles.into_iter().flat_map(|role| cluster.list_nodes(role)) {
+        (cluster.get_directory().get_node(node))
+            .update_config(|config| config.body_memory_mib = workload.cluster.body_memory_mib)?;
         if let Some(mib_s) = workload.cluster.disk_mib_s {
             cluster.limit_disk_rate(node, mib_s)?;
         } else if has_fault(&[FullDisk], node.role) {

@@ -72,6 +72,9 @@ pub struct Topology {
     /// The rate at which each node's writes reach its disk; unlimited by default.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub disk_mib_s: Option<f64>,
+    /// Each node's setting of that name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub body_memory_mib: Option<u32>,
 }
 
 impl Default for Topology {
@@ -84,6 +87,7 @@ impl Default for Topology {
             sites: 0,
             site_round_trip_ms: 0.0,
             disk_mib_s: None,
+            body_memory_mib: None,
         }
     }
 }

@@ -58,6 +58,7 @@ fn draw_topology(generator: &mut ChaCha8Rng) -> Topology {
         sites,
         site_round_trip_ms: choose(generator, &[0.0, 0.0, 4.0, 20.0]),
         disk_mib_s: None,
+        body_memory_mib: None,
     }
 }
 

@@ -61,6 +61,11 @@ impl Topology {
             self.site_round_trip_ms,
             0.0..=MAX_ROUND_TRIP_MS,
         )?;
+        check_range(
+            "body_memory_mib",
+            self.body_memory_mib.unwrap_or(512),
+            512..=1 << 20,
+        )?;
         check_range("disk_mib_s", self.disk_mib_s.unwrap_or(1.0), 0.01..=1e6)
     }
 }
