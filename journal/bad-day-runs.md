@@ -6,3 +6,56 @@ With release 0.4, `bad_day.toml` took 61 to 98 s on eight 4-core machines with d
 
 Do they remove that collapse, each by how much, and what is the next limit? One machine cannot say: the banks alone need 128 cores, and the suspects are the machines' own disks, links and first touch of memory.
 The protocol should not be frozen before this is known. The smallest cluster that runs the workload is the eight service machines and sixteen 8-core machines for the banks.
+
+## Method
+
+Each site has two 4-core machines with 16 GiB and AVX-512: one with a coordinator and an ingest node, and one with a verifier and an ingest node. Their disks are capped at 125 MiB/s, and sites are 20 ms apart. Sixteen 8-core machines
+simulate the banks, with real and distinct proofs: two for the links of 25 Mbit/s, eight for 100 and six for 1,000. The builds are ordinary release builds with default settings, and follow the
+[recipe for several machines](../docs/simulation.md#across-machines). A script on each service machine polls its coordinator's metrics, and kills the leader's site 27 to 28 s before the deadline.
+
+Traffic runs through tunnels with an MTU of 60,000, which take about 1.3 cores of each service machine in the burst. The machines share their hosts, and lost up to 0.5 cores to that. Release 0.4 was not run beside these builds.
+
+## Results
+
+Each row is one round. In every published one, all 2,970 honest banks and no cheater were in the aggregate. The checker found no violation in the two runs of `ce87074b`. Their disks and logs were scanned for plain updates afterwards, with no match;
+that covers no body, since none was on a disk.
+
+| Build | Condition | Receipt p99, s | Published, s | Turnaround, s | Of which after the last body, s |
+|---|---|--:|--:|--:|--:|
+| `bench floor` | No site lost | 2.5 | 1.4 | 3.85 | 2.4 |
+| `d808868c`: admission, the detector and checked folds, with bodies still synced | No site lost | 19.6 | 11.6 | 13.5 | |
+| | The leader's site is lost | | Never | | |
+| `ce87074b`: bodies in memory | No site lost; three machines profiled | 4.9 | 2.3 | 4.4 | 3.1 |
+| | The leader's site is lost | 9.0 | 2.5 | **4.3** | 2.7 |
+| | The next round | 7.6 | 3.7 | 5.7 | 2.8 |
+| The same, with each stage traced | The leader's site is lost in round 1 | 19.1 | 4.2 | **6.0** | 3.5 |
+| | The next round | 10.3 | 3.3 | 5.7 | 3.8 |
+
+The target with a site lost is 5 s, and 4 s for the receipts. One of four such rounds met the first, and none the second. Without a loss, the targets of 4.2 s (1.1 times the floor) and 2.6 s are missed too.
+
+**Flow control alone did not remove the collapse.** With bodies still synced, folds were overdue at many holders, and banks moved between nodes and to the coordinators. The six remaining machines stored 48 GB for 35 GB of copies, which filled their
+8 GB disks, and the run was ended. Even without a loss, that build was slower than the 7.4 s that 0.4 once took on other machines.
+
+With bodies in memory, banks sent 1.00 times their bodies in the round of the first loss, and nothing was spilled. An ingest node held 5.8 GB, and a coordinator under 0.6 GB. Two coordinators each synced 1.8 GB of folds and 0.1 GB of log in three rounds,
+so four sync about 2.6 GB per round.
+
+## Where a receipt's time goes
+
+These are means in the traced run, in seconds, by the time at which the bank sent.
+
+| Stage | Before the burst | Burst, first 18 s after the loss | Burst of the next round |
+|---|--:|--:|--:|
+| Upload and copy | 0.6-0.8 | 0.9-2.7 | 1.0-1.2 |
+| Verification | 0.2 | 0.3-0.4 | 0.3 |
+| Claims and the batch's commit | 0.1 | 0.6-2.8 | 0.5-0.7 |
+| **Fold and signatures** | 0.5-0.9 | **7.8-12.8** | **2.6-5.7** |
+
+So the folds fall behind the uploads, although they should go first. The machines with a coordinator had 0.15 to 0.85 idle cores, and those with a verifier 1.5 to 2.1; both get the same share of the bodies.
+After the loss, eleven folds were overdue at a holder that was up, one of them with 346 bodies, and `unreachable_from_banks` was raised falsely. A profile of the leader's machine shows no single hot spot: the projection and the expansion of masks lead, with about 12% together.
+
+What to try, in order:
+
+1. Admission does not see the backlog of folds. Count an upload until its fold, or give the folds' threads and transfers priority over uploads and mask sums.
+2. Place fewer bodies on a node whose machine is busy. The detector only reacts to a node that is much slower than the others.
+3. A fold that restarts after an overdue holder takes all waiting bodies at once. Bound it, so that receipts keep flowing.
+4. Verification takes 0.17 s on an idle verifier, and delivery 1.9 to 2.4 s.
