@@ -111,3 +111,13 @@ their time; [docs/](../docs) has the current ones.
 | [deployment.md](deployment.md) | How the alert rules, the dashboard and the chart are checked |
 | [tasks.md](tasks.md) | How one cluster will train several models |
 | [review-of-the-durability-fixes.md](review-of-the-durability-fixes.md) | What a model review of the salvage, the signer and the prover found |
+| [checked-folds.md](checked-folds.md) | Why a receipt depends on no body and on no single site |
+| [pipelined-folds.md](pipelined-folds.md) | How folds overlap, and how they are paced |
+| [resumable-upload.md](resumable-upload.md) | Why one call carries a body, and when it moves |
+| [failure-detector.md](failure-detector.md) | What tells a slow node from a busy one |
+| [cheap-banks.md](cheap-banks.md) | How simulated banks leave the cores to the service |
+| [batches-and-masks.md](batches-and-masks.md) | What made masks cheaper, and how batches are paced |
+| [bad-day-runs.md](bad-day-runs.md) | What the real round takes on eight machines with a site lost, and where its receipts wait |
+| [year-of-rounds.md](year-of-rounds.md) | Why audits and snapshots no longer grow with the chain of certificates |
+| [promotion.md](promotion.md) | How a model is approved for production, and what a reader verifies |
+| [archive.md](archive.md) | How every round is kept, and restored under the same authority |

@@ -1,7 +1,7 @@
 # Several tasks in one cluster
 
-A task is a sequence of rounds with its own model, settings, schedule and subset of the banks. The data path names its rounds by task. The replicated state still holds only the default task, so no
-second one can be created yet.
+A task is a sequence of rounds with its own model, settings, schedule and subset of the banks. The replicated state and the nodes have the structure for several. No client or command creates
+one yet, and **no test has run a second task**.
 
 ## The problem
 
@@ -34,7 +34,9 @@ refused as `unverifiable`.
 
 The body stores, the retention and `LatestRounds` are tested with two tasks. The proof queue, the batches and the verifier's pool have only run with one.
 
-## The design of the rest
+## The design
+
+`20541240` has built steps 1 to 6, with two changes: a task's id is random and ends with its first committee's version, and the states of further tasks are a field of the default one.
 
 **A task is another instance of `ClusterState`**, in the same log. That reuses the state machine, the signer, the check of snapshots, the audit and the client as they are.
 
@@ -50,3 +52,23 @@ The body stores, the retention and `LatestRounds` are tested with two tasks. The
 7. **Clients.** A session has one task and its own state directory. The guard against sending an update twice already searches sibling directories.
 
 A known limit of step 2: the default task's orders are not wrapped, so every member sees its settings and sizes.
+Every bank of a further task is also enrolled in the default one, and so reads its models.
+
+## What remains
+
+A model reviewed `20541240` by reading. Fix the first two findings before any command creates a task, since an order cannot be removed from the chain. None is fixed yet.
+
+| Severity | Finding | Proposed fix |
+|---|---|---|
+| High | `has_completed_eviction` exempts a task's `Pause`, but members of other tasks get it as `Sealed`. After a repeated eviction, their replay of the chain fails for good | Treat every `ForTask` or `Sealed` order without approvals like a pause. Test that each accepted chain replays in every task's public view |
+| Medium | `unapproved_bytes` counts a sealed order as longer than the original, so one operator key can make members' replay exceed the quota | Count a sealed order as 0 bytes |
+| Medium | The audit gives `select_excerpt`, `derive_model_round` and `verify_replacements` the orders without `to_view` | Convert them once, in the audit and in the export |
+| Medium | `restore_tasks` waits for every task, so one without its signer's record keeps a rejoining coordinator from voting. It ignores all errors of a finished task | Exempt finished tasks after bounded retries, and name the task in an alarm |
+| Low | `find_lagging_task` ignores a finished task whose last round is in progress | Use `has_ended` |
+| Low | `record_orders` skips signers that are not open, so a task's order record can lag behind a confirmed order | Start it from the default task's record if that is longer |
+
+The review did not cover the derivation of subset keys, the routing of log entries or the leader's loops. Then, in this order:
+
+1. Tests of two tasks in the core and on real processes. The client's session, `operator task create`, `list` and `finish`, `--task`, and `iterate_rounds(task=...)`.
+2. Export, archive, salvage and restore. Each covers one task, and says nothing of the others.
+3. Early close, signed settings and files, the page and the metrics, and the measurement of five tasks.

@@ -12,7 +12,6 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [An earlier committee's majority verified a receipt or an abort](earlier-committee-accepts-minority.md)
 - [An eviction counted empty disks as witnesses, and dropped a confirmed order](eviction-counts-empty-disks.md)
 - [After an eviction, a refused submission became `late`](false-late-after-eviction.md)
-- [A holder with hung reads got the timeout of a thin link](hung-holder-gets-the-thin-link-timeout.md)
 - [Banks that only reported a metric drove the bound to its floor](idle-banks-lower-the-bound.md)
 - [Keras variables with equal shapes were swapped](keras-variables-are-swapped.md)
 - [A replacement under a lying leader lost the last rounds, or a confirmed order](last-rounds-at-replaced-member.md)
@@ -26,16 +25,13 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [Open: a hacked coordinator can pad the others' state](open-hostile-raft-peer.md)
 - [Open: a lying leader can close early, leave banks out and stall](open-lying-leader-leaves-banks-out.md)
 - [A proof does not show that training ran](open-no-proof-of-training.md)
-- [Behind a proxy, an early outage can cost a slow bank its round](open-proxy-repeats-an-upload.md)
 - [Open: a lying leader can apply a refused order](open-refused-order-is-applied.md)
-- [An upload stays on a second slow path](open-second-slow-path.md)
 - [Open: a site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
 - [A round may not end if every site's link is too thin](open-thin-links-stall-a-round.md)
 - [Unexplained observations](open-unexplained-observations.md)
 - [Open: with few banks, a node that no bank reaches may raise no alarm](open-unreachable-node-with-few-banks.md)
 - [Open: one key holder decides too much, or too little, about a mask](open-wrong-mask.md)
 - [A hacked holder could spend an honest ingest node's budget](padding-spends-honest-budget.md)
-- [The ranks of one bank ended each other's upload](ranks-preempt-each-others-upload.md)
 - [A restored cluster repeated the warm-up, and so discarded the momentum](restore-repeats-the-warm-up.md)
 - [Restored machine votes before its peers answer](restored-machine-votes-before-its-peers-answer.md)
 - [With sizes, the sum of ten banks nearly was one update](sizes-expose-the-largest-of-ten-banks.md)
@@ -126,6 +122,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [A disk that was full for a moment ended the bank's loop](full-disk-ends-loop.md)
 - [The history had gaps, and ended early](history-gaps.md)
 - [A hung disk accumulates writes](hung-disk-accumulates-writes.md)
+- [A holder with hung reads got the timeout of a thin link](hung-holder-gets-the-thin-link-timeout.md)
 - [A hung disk of one ingest node paused the body window](hung-ingest-disk-pauses-body-window.md)
 - [Hung ingest disks get banks refused](hung-ingest-disks-refuse-banks.md)
 - [Hung leader disk](hung-leader-disk.md)
@@ -180,8 +177,10 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [The child that parses proofs could trace or kill its coordinator](proof-child-shares-the-user.md)
 - [Retained proofs were deleted before they were copied](proofs-deleted-before-their-copy.md)
 - [A syntax error on the `proxy` line printed the password](proxy-password-in-error.md)
+- [Behind a proxy, an early outage can cost a slow bank its round](proxy-repeats-an-upload.md)
 - [A quarter of the banks made the step 6.25 times as long](quarter-of-the-banks-sets-the-step-gain.md)
 - [Raising `class_floor` made every export invalid](raised-class-floor-invalidates-exports.md)
+- [The ranks of one bank ended each other's upload](ranks-preempt-each-others-upload.md)
 - [A rare feature lost its variance if its owner skipped rounds](rare-feature-decays-without-its-owner.md)
 - [A read error deleted a saved submission](read-error-deletes-submission.md)
 - [One failed read discarded a body](read-error-discards-a-body.md)
@@ -233,6 +232,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [`Model.save` changed a module that was loaded from its file](save-rewrites-a-mapped-file.md)
 - [Loading a second module discarded the training of the first](second-module-discards-training.md)
 - [The second of two simultaneous rollbacks discarded a published round](second-rollback-discarded-a-round.md)
+- [An upload stays on a second slow path](second-slow-path.md)
 - [A Flax bank with `skip` and a second dict could never submit](second-tree-blocks-submit.md)
 - [The guide's training loop crashed a bank under FSDP2 or DDP](sharded-ranks-stop-at-different-steps.md)
 - [Ranks under FSDP2 loaded each other's tensors](sharded-ranks-swap-tensors.md)

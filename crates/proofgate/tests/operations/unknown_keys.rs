@@ -26,13 +26,7 @@ use crate::support::{
 const COORDINATOR: Principal = Principal::new(Role::Coordinator, 1);
 const INGEST: Principal = Principal::new(Role::Ingest, 1);
 
-const REVOKED_BANK_RPCS: &[&str] = &[
-    "GetRevocation",
-    "SignRefusal",
-    "SignRevocation",
-    // Its handler denies an unknown or revoked key.
-    "ListTasks",
-];
+const REVOKED_BANK_RPCS: &[&str] = &["GetRevocation", "SignRefusal", "SignRevocation"];
 const UNKNOWN_BANK_RPCS: &[&str] = &[
     "Commit",
     "Submit",
@@ -41,6 +35,7 @@ const UNKNOWN_BANK_RPCS: &[&str] = &[
     "SignRevocation",
     "ProbeDownload",
     "ProbeUpload",
+    // Its handler denies an unknown key.
     "ListTasks",
 ];
 const UNKNOWN_OPERATOR_RPCS: &[&str] = &[
