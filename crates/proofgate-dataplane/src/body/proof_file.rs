@@ -9,7 +9,7 @@ use std::{
     fs::File,
     io,
     os::unix::fs::{FileExt, OpenOptionsExt},
-    path::Path,
+    path::{Path, PathBuf},
     sync::Arc,
 };
 
@@ -58,6 +58,18 @@ impl FileName {
         })
     }
 
+    pub fn to_path(self, directory: &Path) -> PathBuf {
+        let kind = if self.has_masked_updates() {
+            "bodies"
+        } else {
+            "proofs"
+        };
+        directory.join(format!(
+            "{}-{}-{}.{kind}",
+            self.round, self.proof_length, self.payload_length
+        ))
+    }
+
     pub fn has_masked_updates(self) -> bool {
         self.payload_length > self.proof_length
     }
@@ -87,15 +99,7 @@ impl FileName {
 impl ProofFile {
     /// Opens or creates the file `name` in `directory`, and indexes its records.
     pub fn open(directory: &Path, name: FileName) -> io::Result<Self> {
-        let kind = if name.has_masked_updates() {
-            "bodies"
-        } else {
-            "proofs"
-        };
-        let path = directory.join(format!(
-            "{}-{}-{}.{kind}",
-            name.round, name.proof_length, name.payload_length
-        ));
+        let path = name.to_path(directory);
         let mut options = File::options();
         let file = (options.read(true).write(true).create(true).mode(0o600)).open(&path)?;
         drop_cached_pages(&file)?;

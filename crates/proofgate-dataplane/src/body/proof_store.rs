@@ -2,7 +2,8 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    fs, io,
+    fs::{self, File},
+    io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -164,6 +165,19 @@ impl ProofStore {
         };
         run_blocking(append).await;
         response.await.expect("each waiting append is answered")
+    }
+
+    /// Creates the empty file `name`, from which a salvage learns that its round has opened. No upload waits for it.
+    pub(super) async fn mark_round(self: Arc<Self>, name: FileName) {
+        let turn = self.write_lock.clone().lock_owned().await;
+        let retention = self.applied_retention.lock().clone();
+        if retention.is_none_or(|it| it.certified_count < name.round) {
+            run_blocking(move || {
+                let (_turn, path) = (turn, name.to_path(&self.directory));
+                _ = fs::create_dir_all(&self.directory).and_then(|()| File::create_new(path));
+            })
+            .await;
+        }
     }
 
     /// Deletes the spill files of the certified rounds, and their proofs unless those are retained. A later call repeats

@@ -23,6 +23,7 @@ use super::{
     digester::{Digester, Mismatch},
     entry::Entry,
     eviction::Evictor,
+    proof_file::FileName,
     proof_store::ProofStore,
     record::{Location, Record},
     resources::Resources,
@@ -142,7 +143,16 @@ impl RoundBodies {
     pub(super) fn create_record(&self, entry: &Entry, header: &Header) -> Arc<Record> {
         let length = self.get_body_length();
         let allocate = || {
-            (self.next_spill_offset).fetch_add(length.next_multiple_of(BLOCK_BYTES) as u64, Relaxed)
+            let offset = (self.next_spill_offset)
+                .fetch_add(length.next_multiple_of(BLOCK_BYTES) as u64, Relaxed);
+            if offset == 0 && !self.retains_proofs {
+                tokio::spawn(self.proofs.clone().mark_round(FileName {
+                    round: self.context.round,
+                    proof_length: Body::get_proof_end(&self.context.parameters),
+                    payload_length: length,
+                }));
+            }
+            offset
         };
         let file = (
             self.spill_path.clone(),

@@ -257,9 +257,11 @@ fn issue_identity(authority: &Authority, directory: &TempDir, principal: Princip
 }
 
 impl Node {
+    /// Lists the files but for the empty one that marks a round.
     pub fn list_files(&self) -> Vec<PathBuf> {
         let entries = std::fs::read_dir(&self.directory).unwrap();
-        Vec::from_iter(entries.map(|entry| entry.unwrap().path()))
+        let paths = entries.map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| path.extension().unwrap() != "bodies"))
     }
 
     pub fn has_two_blocks(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::{fs, os::unix::fs::FileExt, path::PathBuf, sync::atomic::Ordering::SeqCst};
 
 use proofgate_core::{Body, Submission, encoding};
-use proofgate_dataplane::body::BLOCK_BYTES;
+use proofgate_dataplane::body::{BLOCK_BYTES, ProofIndex};
 use proofgate_proof::project;
 
 use crate::fixture::*;
@@ -128,11 +128,13 @@ async fn end_of_a_round_frees_its_memory_and_its_file_and_later_reads_raise_no_a
     fixture.upload(&resident, &[&node]).await.unwrap();
     (fixture.upload_start(&incomplete, &incomplete.body, &[&node])).await;
     assert!(node.read_whole(&incomplete).is_none());
+    let list_paths = || (fs::read_dir(&node.directory).unwrap()).map(|entry| entry.unwrap().path());
+    wait_until(|| list_paths().any(|path| ProofIndex::default().add_file(&path).unwrap())).await;
     node.store
         .delete_ended(TASK, &create_retention(1, &[]))
         .await;
     wait_until(|| node.store.get_usage().used_bytes == 0).await;
-    assert!(node.list_files().is_empty());
+    assert_eq!(list_paths().count(), 0);
     assert!(node.read_whole(&spilled).is_none() && node.read_whole(&resident).is_none());
     assert!(node.faults.alarms.lock().is_empty());
     let reopened = (node.store).open_round(fixture.context.clone(), Default::default(), false);
