@@ -10,3 +10,5 @@ start without space rewrites the log in place; with space it still copies, which
 **Test.** `impaired_nodes::coordinators_without_space_*`, `record_file::tests`, and the dataplane's `body_that_would_take_reserved_space_is_refused`.
 
 **Cost.** A coordinator reads its free space before each body.
+
+Since [bodies stay in memory](../bodies-in-memory.md), no proof is copied out of a body file. The tests of the store are now in `crates/proofgate-dataplane/tests/body/{store,eviction,proofs}.rs`.

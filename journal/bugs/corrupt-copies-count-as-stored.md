@@ -10,3 +10,5 @@
   An unreadable proof of an ended round is copied from a peer, or [from its own record](misread-proof-is-deleted.md) once that can be read.
 - **Tests.** `coordinator_that_rejoins_replaces_its_corrupt_blob_before_it_votes`, `corrupt_blob_that_nobody_reads_is_replaced_after_a_restart`, `corrupt_retained_proof_is_replaced_after_a_restart`, `corrupt_model_file_is_replaced_before_its_attestation`.
 - **Cost.** Every start reads all retained data once. A file that decays while its coordinator runs is still found only by a read or by the next start.
+
+Since [bodies stay in memory](../bodies-in-memory.md), no proof is copied out of a body file. The tests of the store are now in `crates/proofgate-dataplane/tests/body/{store,eviction,proofs}.rs`.

@@ -10,3 +10,5 @@ also lost the proof.
 **Test.** `store::read_of_an_erased_masked_update_raises_no_alarm_and_keeps_the_proof`.
 
 **Cost.** None.
+
+Since [bodies stay in memory](../bodies-in-memory.md), no proof is copied out of a body file. The tests of the store are now in `crates/proofgate-dataplane/tests/body/{store,eviction,proofs}.rs`.

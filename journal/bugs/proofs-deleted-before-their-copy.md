@@ -8,3 +8,5 @@
   repeated. The store refuses to open a certified round again.
 - **Tests.** `failed_copy_keeps_the_proofs_and_erases_the_masked_updates`, `proofs_are_readable_while_they_are_copied`.
 - **Cost.** One `fallocate` per body after a round with `retain_proofs`. Where the file system cannot free a range, the masked updates stay until the copy succeeds.
+
+Since [bodies stay in memory](../bodies-in-memory.md), no proof is copied out of a body file. The tests of the store are now in `crates/proofgate-dataplane/tests/body/{store,eviction,proofs}.rs`.

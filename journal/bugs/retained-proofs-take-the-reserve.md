@@ -9,3 +9,5 @@ Found by a model tester. With `retain_proofs` and small disks, all coordinators 
 **Test.** The dataplane's `copy_of_a_proof_that_would_take_reserved_space_is_refused`.
 
 **Cost.** While the coordinators have raised `disk_error` for their reserve, new proofs have only their holders' copies.
+
+Since [bodies stay in memory](../bodies-in-memory.md), no proof is copied out of a body file. The tests of the store are now in `crates/proofgate-dataplane/tests/body/{store,eviction,proofs}.rs`.

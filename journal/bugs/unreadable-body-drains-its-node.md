@@ -6,3 +6,5 @@
 - **Fix.** Such a read raises `disk_error`, drains nothing, and is repeated once per round. Its proof counts as missing, so a coordinator copies it from a peer, and then deletes the file.
 - **Test.** `store::unreadable_body_of_an_ended_round_awaits_a_copy_and_fails_no_disk`.
 - **Cost.** An ingest node keeps such a file until it can be read or its round expires. Its masked updates are erased at once, if the file system can free a range.
+
+Since [bodies stay in memory](../bodies-in-memory.md), no proof is copied out of a body file. The tests of the store are now in `crates/proofgate-dataplane/tests/body/{store,eviction,proofs}.rs`.
