@@ -26,7 +26,7 @@ An archive that begins late lacks the first rounds. A marker object could say wh
 
 ## Dependencies
 
-`object_store` with `aws` added 85 packages to the lock file. Its `fs` feature turned on `extra_traits` of `libc`, which rebuilds nearly every dependency, so a directory uses the existing atomic write instead. `url` brought ICU;
+`object_store` with `aws` added about 80 packages to the lock file. Its `fs` feature turned on `extra_traits` of `libc`, which rebuilds nearly every dependency, so a directory uses the existing atomic write instead. `url` brought ICU;
 `idna_adapter` 1.0 has none. About 20 crates remain to be built. Without credentials the library asks the metadata service of EC2, so the command refuses to start unless a source is named.
 
 ## A restore under the same authority
@@ -35,6 +35,11 @@ The old guide demanded a new authority because revocations were lost with the lo
 such a key again by mistake. The confirmation of the roster is the restore's own approval: no round can open without a model, and the model is a later step of that proposal than the banks.
 
 An old node's certificate stays valid until it expires. Clients verify a node's name and not its key, so its holder could pose as the new node of that name if it also controlled the network. The guide says to reuse no revoked id.
+
+## Outages
+
+One run by hand, with rounds of about 3 s: while SeaweedFS was killed for 20 s, the follower's lag rose to 6 rounds and its timestamp stood still; it had caught up 40 s after the restart. It also continued after the whole cluster had been down
+for 25 s. No test repeats these two. An outage longer than `retained_rounds` leaves a gap, since the follower buffers nothing.
 
 ## Times
 
