@@ -270,6 +270,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [The members of an eviction that cannot complete gave out no model](suspended-survivors-gave-out-nothing.md)
 - [A suspension counted as proving time](suspension-counts-as-proving-time.md)
 - [A suspended bank blamed a healthy coordinator](suspension-ends-loop.md)
+- [A private table was published under another name](tied-table-is-published.md)
 - [A default `Trainer` was refused in every round after a rollback](trainer-repeats-its-update.md)
 - [A Flower client's training score was certified as its evaluation](training-score-replaces-failed-evaluation.md)
 - [A checkpoint of Transformers could not be loaded into the class that wrote it](transformers-checkpoint-not-loadable.md)

@@ -133,6 +133,15 @@ def load_model(
     for local_name, name in loaded.items():
         matcher.check_loadable(name, source, local_name)
     matcher.check_ties(source, loaded)
+    private = {it: name for it, name in matches.items() if name in matcher.private_names}
+    skipped_tables = [
+        name
+        for name, kind in source.kinds.items()
+        if kind == "table"
+        and name not in loaded
+        and (matches_pattern(name, skip) or name in matches)
+    ]
+    matcher.check_private_ties(source, loaded | private, skipped_tables)
     if own_source.has_adapter:
         base_names = module_only - own_source.adapter_aliases.keys()
         base_names = {name for name in base_names if not matches_pattern(name, skip)}

@@ -1,7 +1,7 @@
 """Pairs the tensors of a module with those of the model, and refuses a module that differs."""
 
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from functools import cached_property
 from typing import Any, Literal
@@ -163,6 +163,21 @@ class Matcher:
                 " assign it a device in device_map, or call requires_grad_(False) on it to load it"
                 " and leave it unchanged"
             )
+
+    def check_private_ties(
+        self, source: Source, matches: Mapping[str, str], skipped_tables: Iterable[str] = ()
+    ) -> None:
+        """Fail if a local tensor, or one of `skipped_tables`, is also a shared one of `matches`."""
+        own_names = [it for it, name in matches.items() if name in self.private_names]
+        own_names += skipped_tables
+        tensors = {name: source.tensors[name] for name in [*own_names, *matches]}
+        for local_name, first_name in find_ties(tensors).items():
+            if first_name in own_names and local_name not in own_names:
+                raise InvalidTensorError(
+                    f'the module ties tensor "{local_name}", which is shared with the other banks,'
+                    f' to "{first_name}", which is local or skipped; untie them in the module, or'
+                    " keep both at the bank"
+                )
 
     def check_ties(self, source: Source, matches: Mapping[str, str]) -> None:
         """Fail unless the tensors of `matches` can be loaded and trained as they share memory."""

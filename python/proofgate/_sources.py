@@ -175,6 +175,13 @@ def _has_file_order(tensors: Mapping[str, Any]) -> bool:
     return True
 
 
+_WEIGHT_NAMES = [
+    *(f"weight{suffix}" for suffix in ("", "_orig", "_g", "_v")),
+    *(f"parametrizations.weight.original{suffix}" for suffix in ("", "0", "1")),
+]
+"""The names of a layer's weight, also under pruning, normalization or a parametrization."""
+
+
 def _read_torch_module(module: Any) -> Source:
     import torch
 
@@ -190,13 +197,13 @@ def _read_torch_module(module: Any) -> Source:
         class_names = {it.__name__ for it in type(layer).__mro__} | {
             getattr(layer, "original_name", "")
         }
-        if (name := f"{path}.weight".removeprefix(".")) not in source.tensors:
-            continue
-        # The rows of a PEFT prompt are positions, which every record trains alike.
-        if "Linear" in class_names or "prompt_encoder." in name:
-            source.kinds[name] = "dense"
-        elif not class_names.isdisjoint({"Embedding", "EmbeddingBag"}):
-            source.kinds[name] = "table"
+        names = (f"{path}.{suffix}".removeprefix(".") for suffix in _WEIGHT_NAMES)
+        for name in filter(source.tensors.__contains__, names):
+            # The rows of a PEFT prompt are positions, which every record trains alike.
+            if "Linear" in class_names or "prompt_encoder." in name:
+                source.kinds[name] = "dense"
+            elif not class_names.isdisjoint({"Embedding", "EmbeddingBag"}):
+                source.kinds[name] = "table"
     for name, tensor in source.tensors.items():
         is_plain = isinstance(tensor, torch.Tensor | np.ndarray)
         if not is_plain or name in source.quantized_names or torch.nn.parameter.is_lazy(tensor):

@@ -60,6 +60,8 @@ def encode_trained(
     own_names = (local_name for local_name, name in matches.items() if name not in skipped_names)
     trained_names = (it for it in own_names if matcher.get_role(matches[it]) == "trained")
     check_loaded_tensors(source, trained_names, model_hash)
+    unskipped = {it: name for it, name in matches.items() if name not in skipped_names}
+    matcher.check_private_ties(source, unskipped)
     absent_names = {name for load in loads for name in load.absent_names}
     ignored_names = {
         name

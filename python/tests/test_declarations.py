@@ -10,6 +10,7 @@ import pytest
 import safetensors.torch
 import torch
 from torch import nn
+from torch.nn.utils import prune
 
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
 
@@ -56,6 +57,51 @@ def test_an_embedding_table_needs_a_role(write_model, tmp_path, create):
     assert not (tmp_path / "model").exists()
     model = write_model(create(), roles={"*": "shared"})
     assert all(map(model.is_trained, model))
+
+
+@pytest.mark.filterwarnings("ignore::FutureWarning")
+@pytest.mark.parametrize(
+    "wrap_table",
+    [
+        nn.utils.parametrizations.weight_norm,
+        nn.utils.parametrizations.spectral_norm,
+        nn.utils.weight_norm,
+        nn.utils.spectral_norm,
+        lambda table: prune.l1_unstructured(table, "weight", 0.1),
+    ],
+)
+def test_a_reparametrized_table_needs_a_role(write_model, wrap_table):
+    network = nn.ModuleDict({"customers": wrap_table(nn.Embedding(6, 2)), "head": nn.Linear(2, 1)})
+    with pytest.raises(proofgate.InvalidTensorError, match='"local" if it has a row per customer'):
+        write_model(network)
+    model = write_model(network, roles={"customers.*": "local"})
+    assert list(filter(model.is_trained, model)) == ["head.weight", "head.bias"]
+
+
+def create_tied_network():
+    network = nn.ModuleDict({"customers": nn.Embedding(6, 2), "head": nn.Linear(2, 6)})
+    network["head"].weight = network["customers"].weight
+    return network
+
+
+def test_a_local_table_that_is_tied_to_a_shared_tensor_is_refused(write_model):
+    clones = {name: it.clone() for name, it in create_tied_network().state_dict().items()}
+    model, network = write_model(clones, roles={"customers.*": "local"}), create_tied_network()
+    expected = network["customers"].weight.tolist()
+    for use_network in (model.load_into, model._encode_trained):
+        with pytest.raises(proofgate.InvalidTensorError, match='"head.weight", which is shared'):
+            use_network(network)
+    assert network["customers"].weight.tolist() == expected
+
+
+def test_a_skipped_table_is_refused_unless_its_other_names_are_skipped(write_model):
+    model = write_model(create_tied_network(), roles={"customers.*": "shared"})
+    network = create_tied_network()
+    expected = network["customers"].weight.tolist()
+    with pytest.raises(proofgate.InvalidTensorError, match='"head.weight", which is shared'):
+        model.load_into(network, skip=["customers.*"])
+    model.load_into(network, skip=["customers.*", "head.weight"])
+    assert network["customers"].weight.tolist() == expected
 
 
 def test_a_frozen_table_and_a_dense_layer_need_no_role(write_model):
