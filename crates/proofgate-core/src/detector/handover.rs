@@ -31,6 +31,8 @@ pub fn is_slow_minority(own: Capabilities, members: &[Capabilities]) -> bool {
 /// The state of one leader. Times count from its election.
 #[derive(Default)]
 pub struct Handover {
+    /// Whether the previous leader answered late at the end of its term.
+    has_late_predecessor: bool,
     /// When it was last not in a slow minority.
     timely_at: Duration,
     /// When a majority last called it, or did not answer it.
@@ -38,12 +40,17 @@ pub struct Handover {
 }
 
 impl Handover {
-    /// Starts again at `now`, for a leader that is still in office after it has resigned.
-    pub fn new(now: Duration) -> Self {
+    /// Starts the term after that of a leader whose last view gave it the capabilities `predecessor`.
+    pub fn new(predecessor: Capabilities) -> Self {
         Self {
-            timely_at: now,
-            reachable_at: now,
+            has_late_predecessor: predecessor.voting == Health::Degraded(Cause::LateAnswers),
+            ..Self::default()
         }
+    }
+
+    /// Records that the leader has resigned, and is still in office at `now`.
+    pub fn restart(&mut self, now: Duration) {
+        (self.timely_at, self.reachable_at) = (now, now);
     }
 
     /// Returns why the leader with the capabilities `own` should resign at `now`. It is one of `voters`.
@@ -65,7 +72,11 @@ impl Handover {
         }
         // By then a further poll has been reported.
         let confirmed_at = self.timely_at + COORDINATOR_POLL_INTERVAL + HEARTBEAT_INTERVAL;
-        if now > confirmed_at.max(MIN_LEADERSHIP_DURATION) {
+        // If two leaders in a row answer late, leading is the likely cause, and a third would too.
+        let is_repeated =
+            self.has_late_predecessor && own.voting == Health::Degraded(Cause::LateAnswers);
+        let min_duration = MIN_LEADERSHIP_DURATION * if is_repeated { 12 } else { 1 };
+        if now > confirmed_at.max(min_duration) {
             Some(HandoverCause::Slow)
         } else {
             (now >= self.reachable_at + NODE_LOST_TIMEOUT).then_some(HandoverCause::Unreachable)

@@ -226,3 +226,23 @@ fn alarm_names_a_node_that_stays_degraded_for_longer_than_one_measurement() {
     };
     assert_eq!(Vec::from_iter((0..100).filter_map(&mut step)), [46, 77]);
 }
+
+#[test]
+fn second_leader_in_a_row_that_answers_late_stays_for_a_minute() {
+    use Cause::{LateAnswers, SlowDisk};
+    for (causes, expected_s) in [
+        ([LateAnswers, LateAnswers], 61),
+        ([SlowDisk, LateAnswers], 6),
+        ([LateAnswers, SlowDisk], 6),
+    ] {
+        let [predecessor, own] = causes.map(|it| Capabilities::from_causes([it]));
+        let (mut handover, healthy) = (Handover::new(predecessor), Capabilities::default());
+        let voters = [own, healthy, healthy];
+        let resigns = |&seconds: &u64| {
+            handover
+                .step((own, &voters), true, Duration::from_secs(seconds))
+                .is_some()
+        };
+        assert_eq!((0..100).find(resigns), Some(expected_s));
+    }
+}

@@ -341,6 +341,7 @@ impl World {
             elected_at: self.now,
             heartbeats: std::mem::take(&mut self.leader.heartbeats),
             driver: RoundDriver::take_over(self.now),
+            handover: Handover::new(view.get_capabilities(node)),
             ..Leader::new(view)
         };
         self.cluster.state.begin_term();

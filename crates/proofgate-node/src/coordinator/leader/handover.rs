@@ -14,7 +14,8 @@ impl Leader {
     /// It builds the view itself, because a leader with a backlog loses its lease and answers no heartbeat.
     pub(super) async fn hand_over_when_slow(self: Arc<Self>) -> Infallible {
         let (node, replica) = (&self.coordinator.node, &self.coordinator.replica);
-        let (mut handover, mut degraded) = (Handover::default(), DegradedNodes::default());
+        let mut handover = Handover::new(self.pool.lock().predecessor);
+        let mut degraded = DegradedNodes::default();
         let (origin, mut ejected) = (Instant::now(), BTreeSet::new());
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
@@ -37,7 +38,7 @@ impl Leader {
             if let Some(cause) = handover.step((own, &voters), replica.has_quorum(), now) {
                 tracing::warn!("resigning: {cause}");
                 replica.resign().await;
-                handover = Handover::new(origin.elapsed());
+                handover.restart(origin.elapsed());
             }
         }
     }

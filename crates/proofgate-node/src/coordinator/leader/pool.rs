@@ -8,6 +8,7 @@ use std::{
 use proofgate_core::{
     Principal, Role,
     closing::NodeHealth,
+    detector::Capabilities,
     timeouts::{HEARTBEAT_INTERVAL, QUIET_TICK_INTERVAL, Timeouts},
 };
 use proofgate_proto::status::Alarm;
@@ -29,6 +30,8 @@ const MAX_ALARM_TEXT_BYTES: usize = 500;
 
 pub(super) struct Pool {
     pub(super) started_at: Instant,
+    /// The health of the previous leader, in its last view.
+    pub(super) predecessor: Capabilities,
     /// A coordinator appears once for itself and once, as a verifier, for its fallback verifier.
     pub(super) nodes: BTreeMap<(Principal, Kind), (Instant, Heartbeat)>,
     pub(super) replication_targets: ReplicationTargets,
@@ -89,6 +92,8 @@ impl Pool {
             });
         Self {
             started_at,
+            predecessor: (view.leader)
+                .map_or(Capabilities::UNKNOWN, |it| view.get_capabilities(it)),
             nodes: nodes.collect(),
             replication_targets: ReplicationTargets::default(),
             unreadable_holders: BTreeSet::new(),
