@@ -19,25 +19,35 @@ Each row adds to the one above. Cells are from sweeps of the simulation: a site 
 | Late copies and test transfers, unless most nodes are saturated and the node has half of their capacity | Within 2 s of dead when lightly loaded, but up to 19.2 s against 12.3 s in an overload: the other copies were late too, so the slow node kept returning | With three ingest nodes, **up to 345 honest banks refused** |
 | Late copies lower the sender's admission limit; once most nodes are saturated, only capacities count | Up to 17.3 s against 13.6 s | No refusal. But a capacity that was measured while the rate was still rising kept a healthy node out for 30 s: efficiency 0.68 |
 | No capacities. A late copy counts only while its receiver takes under half of what its sender does, judged at that moment by the sender | At most 1.6 s above dead in all 264 runs | 0.77 to 0.94 |
-| A third instead of half, since a sender whose own link was full looked slow | | |
+| A third instead of half, since a sender whose own link was full looked slow; only an ended test is a reference (below); and the new folds | At most 1.5 s above dead, except at 45 to 60% in an overload: up to 2.2 s | 0.84 to 0.95; one of 24 runs put a copy on a coordinator |
 
 **The refusals** came from admission, not from the detector. Copies share four connections per partner, and uploads have one each, so uploads finished first and waited for their copies. Few flows meant a short queue, the limit doubled, and in the end
 every upload was admitted and the copies were 22 s behind. The simulation then reported no backlog, which a real node does for an upload that waits for its copy; it does so now.
+
+**A regression on thin links**, which the sweeps missed and `thin_links.toml` found: all eight honest banks were refused. A test in progress counted with the delay that it had so far. So the first tests to be late stood out against those that had just begun,
+each ejection changed the ring and began new tests, and the banks sent six times their bodies. A test in progress is now only a lower bound, reported once the node has one that has ended, and a test that is cut short is extrapolated. In the simulation, the bytes sent on
+6 Mbit/s fell from 1.5 to 2.2 bodies to 1.1 to 1.4. Nodes were then still ejected as unreadable, because the first fold was overdue. With the median transfer delay in its hedge, no body reaches a coordinator, and the turnaround fell from 55 to 77 s to 42 to 52 s.
 
 **Wrong guesses.**
 
 - That a delay can be compared across nodes at any load. It is load divided by capacity, and at the start of a burst the most loaded node is late first. Only rates compare.
 - That evidence can be judged later. An ejected node's rate falls to zero, which confirms any ejection. So the sender judges a sample when it takes it.
-- That timely copies clear a node. They follow a bank's upload, which may be slower than the link. Only a test transfer, or a late copy to a node that receives more than its sender, does.
+- That timely copies clear a node. They follow a bank's upload, which may be slower than the link. Only a test transfer does.
 
-**Not built: a ring weighted by capacity.** Banks learn their node long before the burst, so weights would need a redirection of waiting uploads. Copies are half of a node's load and already go to the partner with the fewest, which lets a node at 60 to 80% do
-its share: 9.6 to 11.7 s against 13.8 s dead in some runs. Below that it is ejected, and costs what its death does.
+**Not built: a ring weighted by capacity.** Banks learn their node long before the burst, so weights would need a redirection of waiting uploads. Copies are half of a node's load and already go to the partner with the fewest, which lets a node do
+its share at 80%: 9.7 to 10.8 s against 13.8 s dead. At 30% and below it is ejected, and costs what its death does. Between them it keeps too many uploads, which weights would fix.
+
+## A leader that leading makes slow
+
+With 5,000 banks on two cores, the leader answered late, resigned, and so did each successor after 5 s. A leader cannot tell its own work from a noisy neighbor or a thin link, and followers behind a thin leader look overloaded too. So the first resignation stays,
+and is the experiment: a successor that answers late as well stays for 60 s. An overload of the coordinators' CPUs can therefore still cause one election.
 
 ## Timeouts
 
 | Timeout | Before | Now |
 |---|---|---|
 | Suspect, down, lost; a heartbeat; a poll | Fixed | Plus twice the median poll delay of the cluster. A delay per node would keep one slow node up for longer, and cost more than its death |
+| A connection's keepalive | Followed the handshake's round trip | Also follows pings that are answered late. No test or run isolates its effect |
 | An upload's wait for the log | 5 s | Five thirds of the leader's measured commit timeout |
 
 ## Measurements
