@@ -101,11 +101,17 @@ fn coordinators_take_bodies_when_ingest_nodes_lack_a_spare_or_a_second_site() {
 fn only_the_slow_end_of_a_late_copy_is_ejected() {
     let list_slow_ids = |late_copies: &[(u32, &[u32])]| {
         let mut nodes = Nodes::new(8, 4);
-        for sender in 0..8 {
-            match late_copies.iter().find(|it| it.0 == sender) {
-                Some((_, receivers)) => nodes.set_copy_delays(sender, receivers, 3_000),
-                None => nodes.set_copy_delays(sender, &[[7, 6][sender as usize % 2]], 0),
-            }
+        for id in 0..4 {
+            let timely_copy = (get_coordinator((id + 1) % 4), 0);
+            nodes
+                .nodes
+                .get_mut(&get_coordinator(id))
+                .unwrap()
+                .1
+                .push(timely_copy);
+        }
+        for &(sender, receivers) in late_copies {
+            nodes.set_copy_delays(sender, receivers, 3_000);
         }
         nodes.list_ejected_ids()
     };

@@ -1,7 +1,7 @@
 //! What a holder has seen of the nodes to which it copies bodies, and which of them gets the next copy.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     time::{Duration, Instant},
 };
 
@@ -44,8 +44,8 @@ pub struct Partners {
     lags: BTreeMap<Principal, (Duration, Instant)>,
     /// The least delay of each test transfer in progress.
     running_tests: BTreeMap<Principal, Duration>,
-    /// Whether a test transfer has begun since the measurements last expired.
-    has_tested: bool,
+    /// When large bodies, for which paths are tested, were last due or in transit.
+    large_bodies_at: Option<Instant>,
     failed_at: BTreeMap<Principal, Instant>,
 }
 
@@ -85,18 +85,11 @@ impl Partners {
     /// Lists the recent delay of each partner, in milliseconds.
     pub fn list_delays(&mut self, now: Instant) -> Vec<(Principal, u32)> {
         let is_recent = |sample: &(Duration, Instant)| now - sample.1 < PARTNER_DELAY_WINDOW;
-        // Tests are compared with each other, so they are kept while bodies flow, and expire together.
-        if !self.has_tested
-            || !self
-                .lags
-                .values()
-                .chain(self.delays.values())
-                .any(is_recent)
-        {
-            self.delays.retain(|_, it| is_recent(it));
-        }
+        // Tests are compared with each other, so those of all nodes are kept while bodies flow, and expire together.
+        (self.large_bodies_at).take_if(|time| now - *time >= PARTNER_DELAY_WINDOW);
+        let has_tests = self.large_bodies_at.is_some();
+        self.delays.retain(|_, it| has_tests || is_recent(it));
         self.lags.retain(|_, it| is_recent(it));
-        self.has_tested &= !self.delays.is_empty() || !self.running_tests.is_empty();
         let mut delays = BTreeMap::from_iter(self.delays.iter().map(|(&node, it)| (node, it.0)));
         if let Some(&least) = delays.values().min() {
             // A test in progress can show only that it is later than one that has ended.
@@ -106,7 +99,7 @@ impl Partners {
             }
         }
         // Small bodies have no tests, so the lags that are not the partner's fault are all there is to compare with.
-        if !self.has_tested {
+        if !has_tests {
             for (&node, lag) in &self.lags {
                 delays.entry(node).or_insert(lag.0.min(SLOW_COPY_DELAY));
             }
@@ -127,20 +120,29 @@ impl Partners {
         current.map(|it| it.0).min().unwrap_or_default()
     }
 
+    /// Records that large bodies are due or in transit.
+    pub fn expect_large_bodies(&mut self, now: Instant) {
+        self.large_bodies_at = Some(now);
+    }
+
     /// Lists the partners that are due for a test transfer: the first ones at other sites, if they have no
-    /// measurement, and those whose measurement has ejected an end and will soon expire.
+    /// measurement or have long been unused, and those whose measurement has ejected an end and is no longer new.
     pub fn list_untested(&self, context: &CopyContext, now: Instant) -> Vec<Principal> {
         let (own, placement) = (context.own, context.placement);
         let first = (placement.list_successors(own).into_iter())
             .filter(|&node| context.registry.count_sites([own, node]) == 2)
             .take(TESTED_PARTNER_COUNT * usize::from(placement.contains(own)))
-            .filter(|node| !self.delays.contains_key(node));
+            .filter(|node| {
+                let is_unused =
+                    |time| now - time > PARTNER_DELAY_WINDOW && !self.lags.contains_key(node);
+                self.delays.get(node).is_none_or(|it| is_unused(it.1))
+            });
         let expiring = self.delays.iter().filter(|(node, (delay, measured_at))| {
             *delay > SLOW_COPY_DELAY
                 && now - *measured_at > PARTNER_DELAY_WINDOW * 3 / 4
                 && (placement.ejected.contains(node) || placement.ejected.contains(&own))
         });
-        first.chain(expiring.map(|it| *it.0)).collect()
+        Vec::from_iter(BTreeSet::from_iter(first.chain(expiring.map(|it| *it.0))))
     }
 
     /// Records the duration of `test`, less the share of the bodies that both of its ends have received meanwhile.
@@ -149,7 +151,6 @@ impl Partners {
         let [own_rate, partner_rate] = context.get_rates(test.partner);
         let body_bytes = duration.as_secs_f64() * f64::from(own_rate.min(partner_rate));
         let delay = duration.mul_f64(test.body_length as f64 / (test.length as f64 + body_bytes));
-        self.has_tested = true;
         self.running_tests.insert(test.partner, delay);
         if test.has_ended {
             self.running_tests.remove(&test.partner);
@@ -173,7 +174,7 @@ impl Partners {
         let excess = lag.saturating_sub(sample);
         *lag = sample + excess.mul_f64(1.0 - interval.div_duration_f64(STATUS_INTERVAL * 4));
         let [own_rate, target_rate] = context.get_rates(target);
-        let awaits_first_test = !self.running_tests.is_empty() && self.delays.is_empty();
+        let awaits_first_test = self.large_bodies_at.is_some() && self.delays.is_empty();
         if sample > SLOW_COPY_DELAY && target_rate < own_rate / 3 && !awaits_first_test {
             let known = self.delays.entry(target).or_insert((sample, now));
             *known = (known.0.max(sample), now);
@@ -226,5 +227,25 @@ impl Partners {
     /// Returns whether `node` has failed so recently that the leader may not know yet whether it is down.
     fn has_failed(&self, node: Principal, now: Instant) -> bool {
         (self.failed_at.get(&node)).is_some_and(|&time| now - time < NODE_LOST_TIMEOUT)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn test_transfer_is_kept_while_large_bodies_flow_although_its_node_is_idle() {
+        let (mut partners, start) = (Partners::default(), Instant::now());
+        let partner = Principal::new(crate::Role::Ingest, 1);
+        partners
+            .delays
+            .insert(partner, (Duration::from_secs(7), start));
+        partners.expect_large_bodies(start + PARTNER_DELAY_WINDOW * 2);
+        assert_eq!(
+            partners.list_delays(start + PARTNER_DELAY_WINDOW * 2),
+            [(partner, 7_000)]
+        );
+        assert_eq!(partners.list_delays(start + PARTNER_DELAY_WINDOW * 3), []);
     }
 }

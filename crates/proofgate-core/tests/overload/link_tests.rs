@@ -58,7 +58,11 @@ impl World {
         });
         let deadline = self.scenario.get_deadline();
         let is_due = !self.transfers.is_empty() || self.now + QUIET_MARGIN >= deadline;
-        if !is_due || self.now >= deadline || length < MIB {
+        if !is_due || length < MIB {
+            return;
+        }
+        (self.nodes.values_mut()).for_each(|node| node.partners.expect_large_bodies(instant));
+        if self.now >= deadline {
             return;
         }
         for (&sender, node) in self.nodes.iter().filter(|(_, it)| !it.is_dead) {

@@ -27,8 +27,8 @@ const MIN_BODY_BYTES: usize = MIB;
 
 /// Returns the length of a body, if large ones are arriving or are due.
 fn find_body_length(state: &ReceivedView) -> Option<usize> {
-    let open = state.rounds.values().filter(|it| it.remaining_ms > 0);
-    let body_length = (open.map(|round| Body::get_length(&round.context.parameters))).max()?;
+    let rounds = state.rounds.values();
+    let body_length = (rounds.map(|round| Body::get_length(&round.context.parameters))).max()?;
     (!state.view.is_quiet && body_length >= MIN_BODY_BYTES).then_some(body_length)
 }
 
@@ -41,6 +41,10 @@ impl Ingest {
             let Some(body_length) = find_body_length(&state) else {
                 continue;
             };
+            (self.partners.state.lock()).expect_large_bodies(Instant::now().into());
+            if state.rounds.values().all(|it| it.remaining_ms == 0) {
+                continue;
+            }
             let context = self.create_copy_context(&state);
             let untested =
                 (self.partners.state.lock()).list_untested(&context, Instant::now().into());
