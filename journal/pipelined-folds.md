@@ -48,6 +48,27 @@ The last stage has 0.5 `r` for the proposal, 2 for the fold, 1 for the acceptanc
 In the overload simulation, at 80 updates of 20,000,000 parameters per second, folds moved 4.0% of the bodies' bytes between sites with 8 ingest nodes, and 3.8% with 48. Folds are paced in time, so a slower arrival
 has a larger share: 90 s allow 17 folds of 12 sums, or 7% for 3,000 banks. Two of its known issues passed with this change alone: the throughput on overloaded CPUs, and the cost of a slow site.
 
+`standard_burst.toml` with 1,500 honest banks, so 40 updates per second. The second row also has bodies in memory and the paced log entries:
+
+| Code | Receipt p50, p99, ms | Folds | Service CPU, s |
+|---|--:|--:|--:|
+| 0.4's folds | 153, 699 | 173 | 48.9 |
+| Pipelined, with no least interval (`4d29aa3d`) | 25, 120 | 1,392 | 60.4 |
+
+A fold took 3 ms, so nearly every update had its own, with two log entries. The least interval of 25 ms followed from that.
+
+## The real round
+
+On eight machines with a site lost, `ce87074b` had a receipt p99 of 7.6 to 19 s, against 0.55 s for a fold before the burst. The logs show a fold every 2 to 3 s in the burst, of about 250 bodies, on nodes with almost no idle core. They suggest
+the four causes below. **No fix has run on those machines**, so none has a measured gain there.
+
+| Cause | Fix |
+|---|---|
+| The pause counted the addition of the bodies as a fold's cost. That grows with the wait, so a pause of 1 s made the next fold longer too | No pause once 48 bodies wait. Shortening every pause was tried first: with 0.2 s or none, the overload simulation kept 81% and 84% of the peak on overloaded CPUs, instead of 90% |
+| A saturated node made a fold of 346 bodies overdue after 3.4 s. Its replacement had to read all of that node's bodies from other sites | The hedge delay is at least the time of those reads |
+| When the overdue fold won, the coordinators went on with its replacement, which had more participants | They cancel a job whose base the log has passed |
+| Each range of each body was copied out of the store's blocks into a new buffer of 1 MiB | It is added where it lies |
+
 ## What remains
 
 | Round trips | Would need |
@@ -55,5 +76,9 @@ has a larger share: 90 s allow 17 folds of 12 sums, or 7% for 3,000 banks. Two o
 | 1.5 in a receipt, to log its signatures | Receipts that may differ between two resends. The bank guide promises the same one |
 | 1 to 1.5 in both, for the acceptances | Signing a batch [together with its fold](checked-folds.md#not-done) |
 | 0.5 in both | Adders that push their sums, which needs the plan on every ingest node |
+
+Folds have no priority over uploads on a node's cores, so they slow down with everything else at saturation.
+
+The close was not streamed further. Unmasking, the audit and the step already use all cores. With four banks of 20,000,000 parameters on four busy cores, the largest process peaked at 843 MB, and the mask sums travel only after the last fold.
 
 Each fold costs a coordinator a pass over the ids of all accepted submissions, three times, and with sizes one over their classes. The pacing counts that as work.

@@ -12,6 +12,10 @@ const SUM_RATE: f64 = 10e6;
 const SOURCE_RATE: f64 = 100e6;
 /// The longest pause after a slow fold, which may only have waited for the end of an outage.
 const MAX_PAUSE: Duration = Duration::from_secs(1);
+/// With this many bodies, a fold's work is mostly their addition, which a pause only postpones.
+const AMORTIZED_BODY_COUNT: usize = 48;
+/// A fold also costs each coordinator two log entries and their signatures, which its duration does not show.
+const MIN_INTERVAL: Duration = Duration::from_millis(25);
 /// The number of folds whose round trips overlap.
 const OVERLAP_COUNT: u32 = 4;
 
@@ -31,12 +35,18 @@ impl FoldPacer {
         self.durations = [self.durations[1], duration];
     }
 
-    /// Returns the time at which the next fold of `sum_length` bytes is due. A pause as long as its work follows each.
-    pub fn compute_start_time(&self, sum_length: usize, timeouts: &Timeouts) -> Duration {
+    /// Returns the time at which the next fold, of `body_count` bodies of `sum_length` bytes, is due.
+    pub fn compute_start_time(
+        &self,
+        (body_count, sum_length): (usize, usize),
+        timeouts: &Timeouts,
+    ) -> Duration {
         let latency = compute_latency(timeouts);
         let work = self.estimate_duration(timeouts) - latency;
+        let pause = work.min(MAX_PAUSE) * u32::from(body_count < AMORTIZED_BODY_COUNT);
         let interval = Duration::from_secs_f64(sum_length as f64 / SUM_RATE)
-            .max(work + work.min(MAX_PAUSE))
+            .max(work + pause)
+            .max(MIN_INTERVAL)
             .max(latency / OVERLAP_COUNT);
         (self.latest_start).map_or(Duration::ZERO, |start| start + interval)
     }
@@ -64,7 +74,12 @@ impl FoldPacer {
             [added_counts, moved_counts].map(|counts| counts.into_values().max().unwrap_or(0));
         let reads = Duration::from_secs_f64((moved_count * sum_length) as f64 / SOURCE_RATE)
             + compute_latency(timeouts) * u32::from(moved_count > 0);
-        let minimum = timeouts.compute_range_timeout(added_count, sum_length) + reads;
+        // A replacement must read the late node's bodies from other sites, so waiting that long is never much worse.
+        let replacement = Duration::from_secs_f64((added_count * sum_length) as f64 / SOURCE_RATE);
+        let minimum = timeouts
+            .compute_range_timeout(added_count, sum_length)
+            .max(replacement)
+            + reads;
         (self.estimate_duration(timeouts) * 3).clamp(minimum, minimum * AdaptiveTimeout::MAX_FACTOR)
     }
 }
@@ -72,4 +87,28 @@ impl FoldPacer {
 /// The leader calls the coordinators, and those call the adders.
 fn compute_latency(timeouts: &Timeouts) -> Duration {
     timeouts.round_trip * 2
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Principal, Role};
+
+    /// Saturated nodes take 2 s for a fold of the consortium's model.
+    #[test]
+    fn backlog_gets_no_pause_and_no_replacement_that_takes_longer_than_the_wait() {
+        let (sum_length, timeouts) = (5_500_000, Timeouts::from_round_trip_ms(0));
+        let adder = Adder {
+            node: Principal::new(Role::Ingest, 1),
+            source: None,
+        };
+        let mut pacer = FoldPacer::default();
+        let delay = pacer.compute_hedge_delay([adder; 100].into_iter(), sum_length, &timeouts);
+        assert_eq!(delay, Duration::from_millis(5_500));
+        pacer.record_start(Duration::ZERO);
+        (0..2).for_each(|_| pacer.record_duration(Duration::from_secs(2)));
+        let starts =
+            [10, 160].map(|count| pacer.compute_start_time((count, sum_length), &timeouts));
+        assert_eq!(starts.map(|start| start.as_secs()), [3, 2]);
+    }
 }

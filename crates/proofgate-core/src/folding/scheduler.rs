@@ -349,7 +349,8 @@ impl FoldScheduler {
         if round.certificate.is_some() || (bodies.is_empty() && !has_unchecked && !needs_recount) {
             return None;
         }
-        let start_at = self.compute_start_time(round, inputs.health, is_final, now)?;
+        let start_at =
+            self.compute_start_time(round, inputs.health, (bodies.len(), is_final), now)?;
         if now < start_at {
             self.wake_at = Some(start_at.min(now + TICK_INTERVAL));
             return None;
@@ -384,7 +385,7 @@ impl FoldScheduler {
         &self,
         round: &Round,
         health: &ClusterHealth,
-        is_final: bool,
+        (body_count, is_final): (usize, bool),
         now: Duration,
     ) -> Option<Duration> {
         let usual_duration = self.pacer.estimate_duration(&health.timeouts);
@@ -397,7 +398,8 @@ impl FoldScheduler {
         } else if self.pipeline.iter().any(is_late) {
             None
         } else {
-            let due_at = (self.pacer).compute_start_time(get_sum_length(round), &health.timeouts);
+            let due_at = (self.pacer)
+                .compute_start_time((body_count, get_sum_length(round)), &health.timeouts);
             Some(due_at.max(self.retry_at))
         }
     }

@@ -271,7 +271,11 @@ impl FoldRunner {
                     }
                 }
             }
-            self.jobs.lock().retain(|job| job.get_position() > position);
+            // A job that builds on an earlier fold has lost to this one, and may be reading many bodies from other sites.
+            self.jobs.lock().retain(|job| {
+                let base_count = job.request.plan.count_base_participants();
+                job.get_position() > position && !(1..position.1).contains(&base_count)
+            });
             self.files.synced.send_replace(checked);
             followed = Some((round, checked));
         }

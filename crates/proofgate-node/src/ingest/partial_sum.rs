@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use proofgate_core::Principal;
-use proofgate_proof::{MaskedSum, Multiplier};
 use proofgate_transport::{Router, Status};
 use tokio::sync::Semaphore;
 
@@ -13,7 +12,7 @@ use super::Ingest;
 use crate::{
     failpoint,
     node::{run_blocking, to_retry},
-    sums::{LocalHolder, Reducer, SourcedSums, SumRange, check_blocks},
+    sums::{LocalHolder, Reducer, SourcedSums, SumRange, TiledSum, check_blocks},
 };
 
 struct ShareAdder {
@@ -65,17 +64,17 @@ impl ShareAdder {
         };
         let permit = self.threads.clone().acquire_owned().await;
         let (sum, missing) = run_blocking(move || {
-            let (_permit, byte_range) = (permit, parameters.get_packed_range(blocks.clone()));
-            let mut sum = MaskedSum::new_range(&parameters, blocks);
+            let (_permit, mut sum) = (permit, TiledSum::new(parameters, blocks));
             if let Some(encoded) = sourced_sum {
-                (sum.merge_encoded(&encoded, Multiplier::ONE)).expect("this node has encoded it");
+                sum.add_encoded(&encoded);
             }
             let ids = job.shares.iter().flat_map(|(_, ids)| ids.iter().copied());
             let held = ids.filter(|id| !job.sources.contains_key(&id.bank));
             let missing = Vec::from_iter(held.filter(|&id| {
                 failpoint::trigger("sum_read");
-                let update = bodies.read_masked_update(id, byte_range.clone());
-                update.is_none_or(|it| sum.add_multiple(&it, job.get_multiplier(id.bank)).is_err())
+                let read_piece = |bytes| bodies.read_masked_update(id, bytes);
+                sum.add_update(read_piece, job.get_multiplier(id.bank))
+                    .is_none()
             }));
             (sum.encode(), missing)
         })
