@@ -68,3 +68,19 @@ What is left to try: a least interval between the folds of a small model, which 
 ## Page faults
 
 With `MIMALLOC_PURGE_DELAY=10000` instead of 1,000, faults took 22 instead of 32 ms per update, of 330, at 12 updates per second. The nodes' peaks grew by a sixth. Most of these faults are per fold or per round, and so a few milliseconds at 80 per second. Not kept.
+
+## All changes together, at a low rate
+
+`255dfb0b` also has bodies in memory, folds that two sites check, and the new failure detector. It alternated with `c320c301`, whose data path is that of 0.4. The workload was `few_cores.toml` with 100 banks and `training` updates,
+in the last 8 s of a round of 42 s. The machine's load was 27 to 52. Every run was valid, and times are in ms.
+
+| Round | Commit | CPU per update | Coordinators | Ingest | Verifiers | Turnaround |
+|---|---|---|---|---|---|---|
+| First | `c320c301` | 406, 361, 359 | 200, 176, 174 | 132, 116, 115 | 75, 70, 70 | 1,717, 1,368, 1,491 |
+| | `255dfb0b` | 406, 408, 402 | 175, 179, 171 | 176, 172, 176 | 56, 57, 55 | 507, 484, 362 |
+| Second | `c320c301` | 349, 298 | 168, 145 | 118, 103 | 63, 50 | 1,505, 1,362 |
+| | `255dfb0b` | 381, 318 | 184, 156 | 137, 112 | 60, 50 | 762, 429 |
+
+**At 12 updates per second there is no gain: a second round costs 7 to 9% more.** In the first, 49 ms per update map the bodies' memory, once per process. The rest of the difference was not divided.
+Masks are now a sixth of a coordinator's profile, and scheduling, Tokio and HTTP/2 together over a quarter. Folds, heartbeats and probes cost per second and not per update, and this round has only 100 updates to share them,
+so the table says little about 80 per second. That needs `real_round_local.toml` on 32 idle cores, and its second round.
