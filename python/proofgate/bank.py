@@ -180,6 +180,11 @@ class Round:
         """The least time after the deadline for which the round awaits a silent upload."""
         return self._native.get_silence_timeout_seconds()
 
+    @property
+    def upload_limit_seconds(self) -> float:
+        """The time after the deadline by which a slow upload must be able to finish."""
+        return self._native.get_upload_limit_seconds()
+
     def submit(
         self,
         weights: Weights,

@@ -119,6 +119,10 @@ impl Round {
         self.round.silence_timeout.as_secs_f64()
     }
 
+    fn get_upload_limit_seconds(&self) -> f64 {
+        self.round.upload_limit.as_secs_f64()
+    }
+
     fn get_training_seconds(&self) -> f64 {
         self.training_deadline
             .saturating_duration_since(Instant::now())

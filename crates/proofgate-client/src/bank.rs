@@ -176,6 +176,7 @@ impl Bank {
             deadline,
             min_upload_rate,
             silence_timeout: Duration::from_millis(current.silence_timeout_ms),
+            upload_limit: Duration::from_millis(current.upload_limit_ms),
         }
     }
 

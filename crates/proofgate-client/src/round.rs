@@ -25,6 +25,8 @@ pub struct Round {
     pub min_upload_rate: u32,
     /// After the deadline, it waits at least this long for a bank that is silent.
     pub silence_timeout: Duration,
+    /// The time after the deadline by which an upload that outlasts the body window must be able to finish.
+    pub upload_limit: Duration,
 }
 
 impl Round {

@@ -57,6 +57,10 @@ pub struct RoundSettings {
     /// the body window. The minimum is 1 s. Without it, a bank may be silent for 15 s.
     #[serde(with = "crate::duration::optional")]
     pub silence_timeout: Option<Duration>,
+    /// The time after the deadline by which an upload that outlasts the body window must be able to finish. Two body windows
+    /// are always allowed. The default is a quarter of `duration`, or those two windows if `silence_timeout` is set.
+    #[serde(with = "crate::duration::optional")]
+    pub upload_limit: Option<Duration>,
     /// With fewer accepted updates, a round is aborted and nothing is unmasked. The default is half
     /// of the roster, and at least the consortium's floor.
     pub min_participants: Option<u32>,
@@ -90,6 +94,7 @@ enum CanonicalOptions {
     DeleteProofs,
     RetainProofs,
     WithSilenceTimeout(bool, Duration),
+    WithUploadLimit(bool, Option<Duration>, Duration),
 }
 
 impl Serialize for RoundSettings {
@@ -104,10 +109,15 @@ impl Serialize for RoundSettings {
             min_participants: self.min_participants,
             verdict_quorum: self.verdict_quorum,
             retained_rounds: self.retained_rounds,
-            options: match (self.retain_proofs, self.silence_timeout) {
-                (false, None) => CanonicalOptions::DeleteProofs,
-                (true, None) => CanonicalOptions::RetainProofs,
-                (retains, Some(timeout)) => CanonicalOptions::WithSilenceTimeout(retains, timeout),
+            options: match (self.retain_proofs, self.silence_timeout, self.upload_limit) {
+                (false, None, None) => CanonicalOptions::DeleteProofs,
+                (true, None, None) => CanonicalOptions::RetainProofs,
+                (retains, Some(timeout), None) => {
+                    CanonicalOptions::WithSilenceTimeout(retains, timeout)
+                }
+                (retains, timeout, Some(limit)) => {
+                    CanonicalOptions::WithUploadLimit(retains, timeout, limit)
+                }
             },
             training: self.training.clone(),
         };
@@ -121,16 +131,22 @@ impl<'de> Deserialize<'de> for RoundSettings {
             return Self::deserialize(deserializer);
         }
         let settings = CanonicalSettings::deserialize(deserializer)?;
-        let (retain_proofs, silence_timeout) = match settings.options {
-            CanonicalOptions::DeleteProofs => (false, None),
-            CanonicalOptions::RetainProofs => (true, None),
-            CanonicalOptions::WithSilenceTimeout(retains, timeout) => (retains, Some(timeout)),
+        let (retain_proofs, silence_timeout, upload_limit) = match settings.options {
+            CanonicalOptions::DeleteProofs => (false, None, None),
+            CanonicalOptions::RetainProofs => (true, None, None),
+            CanonicalOptions::WithSilenceTimeout(retains, timeout) => {
+                (retains, Some(timeout), None)
+            }
+            CanonicalOptions::WithUploadLimit(retains, timeout, limit) => {
+                (retains, timeout, Some(limit))
+            }
         };
         Ok(Self {
             duration: settings.duration,
             recovery_window: settings.recovery_window,
             min_upload_rate: settings.min_upload_rate,
             silence_timeout,
+            upload_limit,
             min_participants: settings.min_participants,
             verdict_quorum: settings.verdict_quorum,
             retained_rounds: settings.retained_rounds,
@@ -147,6 +163,7 @@ impl Default for RoundSettings {
             recovery_window: Duration::from_secs(2),
             min_upload_rate: 500_000,
             silence_timeout: None,
+            upload_limit: None,
             min_participants: None,
             verdict_quorum: 2,
             retained_rounds: 12,
@@ -218,6 +235,7 @@ impl RoundSettings {
     pub fn validate(&self) -> Result<(), RangeError> {
         check_duration("duration", self.duration)?;
         check_duration("recovery_window", self.recovery_window)?;
+        (self.upload_limit).map_or(Ok(()), |limit| check_duration("upload_limit", limit))?;
         let silence_timeout = self.get_silence_timeout();
         if !(MIN_SILENCE_TIMEOUT..=MAX_SILENCE_TIMEOUT).contains(&silence_timeout) {
             return Err(RangeError::SilenceTimeout(silence_timeout));

@@ -39,8 +39,11 @@ pub fn compute_silence_wait(settings: &RoundSettings, body_window: Duration) -> 
 }
 
 /// Returns the time after the deadline by which an upload that outlasts its `body_window` must be able to finish.
-/// Two windows let a bank at `min_upload_rate` start again. An operator who sets `silence_timeout` grants no more.
+/// Two windows let a bank at `min_upload_rate` start again. An operator who sets only `silence_timeout` grants no more.
 pub fn compute_upload_limit(settings: &RoundSettings, body_window: Duration) -> Duration {
-    let limit = settings.duration / 4 * u32::from(settings.silence_timeout.is_none());
-    limit.max(body_window * 2)
+    let default = settings.duration / 4 * u32::from(settings.silence_timeout.is_none());
+    settings
+        .upload_limit
+        .unwrap_or(default)
+        .max(body_window * 2)
 }

@@ -239,6 +239,31 @@ fn uploads_that_die_apart_or_among_working_ones_are_no_shared_outage() {
 }
 
 #[test]
+fn upload_limit_sets_the_wait_for_an_upload_that_is_about_to_finish() {
+    for (seconds, silence_timeout) in [(1, None), (20, None), (30, Some(Duration::from_secs(1)))] {
+        let settings = RoundSettings {
+            duration: Duration::from_millis(DEADLINE_MS),
+            upload_limit: Some(Duration::from_secs(seconds)),
+            silence_timeout,
+            ..create_settings()
+        };
+        let decoded: RoundSettings = encoding::decode(&encoding::encode(&settings)).unwrap();
+        assert_eq!(decoded, settings);
+        let mut scenario = Scenario::start_in(start_cluster_with(settings), 1_000);
+        let approach_end = scenario.approach_end();
+        let waited_ms =
+            scenario.wait_for_refusal(|_, now_ms| approach_end(now_ms).filter(|_| now_ms > 19_500));
+        let expected_ms = (seconds * 1_000).max(2 * scenario.window_ms);
+        assert!(
+            waited_ms.abs_diff(expected_ms) < 500,
+            "waited {waited_ms} ms"
+        );
+    }
+    let settings: RoundSettings = toml::from_str("upload_limit = '8days'").unwrap();
+    assert!((settings.validate().unwrap_err().to_string()).starts_with("upload_limit is"));
+}
+
+#[test]
 fn bank_that_is_always_about_to_finish_is_awaited_until_the_upload_limit_and_is_named() {
     let mut scenario = Scenario::start(1_000);
     let (approach_end, mut waits) = (scenario.approach_end(), Vec::new());

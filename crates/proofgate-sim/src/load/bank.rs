@@ -136,6 +136,7 @@ impl SimulatedBank {
                 deadline: opened.deadline,
                 min_upload_rate: 0,
                 silence_timeout: Duration::ZERO,
+                upload_limit: Duration::ZERO,
             });
             model = self.bank.await_round_end(&round).await?.model;
             let read = history::ModelRead {

@@ -15,6 +15,7 @@ impl Upgrade for RoundSettings {
             recovery_window: self.recovery_window,
             min_upload_rate: 500_000,
             silence_timeout: None,
+            upload_limit: None,
             min_participants: Some(self.min_participants),
             verdict_quorum: self.verdict_quorum,
             retained_rounds: self.retained_rounds,
