@@ -277,14 +277,9 @@ impl Bank {
         let (proven, proving_time) = measure_running_time(prove).await;
         let proven = proven?;
         let header = proven.submission.header.clone();
-        let submission = header.statement.compute_digest();
-        let save = move |store: &Store| {
-            if may_enter_sum && store.read_sent_round(model, weights)? < Some(number) {
-                store.save_sent_round(model, weights, number)?;
-            }
-            store.save_update_digests(submission, fingerprint.digests)?;
-            store.save_submission(proven)
-        };
+        let sent_update = may_enter_sum.then_some((model, weights));
+        let save =
+            move |store: &Store| store.save_submission(proven, fingerprint.digests, sent_update);
         let (saved, saving_time) = measure_running_time(self.access_store(save)).await;
         let saved = saved?;
         let is_resumed = saved.submission.header != header;

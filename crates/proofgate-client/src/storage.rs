@@ -78,18 +78,6 @@ impl Store {
         })
     }
 
-    /// Stores the digests of the update in `submission` durably. They would confirm a guess of the
-    /// update, so they are not part of the receipt, which banks hand to auditors.
-    pub fn save_update_digests(
-        &self,
-        submission: Digest,
-        digests: UpdateDigests,
-    ) -> Result<(), FileError> {
-        let path = self.get_fingerprint_path(submission);
-        replace_record(&path, UPDATE_DIGESTS_FORMAT_VERSION, &digests)?;
-        sync_parent(&path).map_err(|error| FileError::new(&path, error))
-    }
-
     fn get_sent_round_path(&self, model: Digest, weights: Digest) -> PathBuf {
         let key = Digest::compute(&[model.0, weights.0].concat());
         self.directory
@@ -105,20 +93,6 @@ impl Store {
         weights: Digest,
     ) -> Result<Option<u64>, FileError> {
         read_record(&self.get_sent_round_path(model, weights))
-    }
-
-    /// Replaces what [`Self::read_sent_round`] returns. [`Self::save_update_digests`] syncs the directory.
-    pub fn save_sent_round(
-        &self,
-        model: Digest,
-        weights: Digest,
-        round: u64,
-    ) -> Result<(), FileError> {
-        replace_record(
-            &self.get_sent_round_path(model, weights),
-            FORMAT_VERSION,
-            &round,
-        )
     }
 
     /// Lists the stores that this bank has in the same state directory for other clusters.
@@ -181,15 +155,48 @@ impl Store {
         })
     }
 
-    /// Saves `saved` durably and returns it, or returns the submission that its round already has.
-    pub fn save_submission(&self, saved: SavedSubmission) -> Result<SavedSubmission, FileError> {
-        let path = self.get_submission_path(saved.submission.header.statement.round);
-        let save = || {
+    /// Saves `saved` durably and returns it, or returns the submission that its round already has. It becomes visible only
+    /// after its `digests`, and after its round is what [`Self::read_sent_round`] returns for `sent_update`.
+    pub fn save_submission(
+        &self,
+        saved: SavedSubmission,
+        digests: UpdateDigests,
+        sent_update: Option<(Digest, Digest)>,
+    ) -> Result<SavedSubmission, FileError> {
+        let header = &saved.submission.header.statement;
+        let path = self.get_submission_path(header.round);
+        let digests_path = self.get_fingerprint_path(header.compute_digest());
+        let save_sent_round = || match sent_update {
+            Some((model, weights))
+                if self.read_sent_round(model, weights)? < Some(header.round) =>
+            {
+                replace_record(
+                    &self.get_sent_round_path(model, weights),
+                    FORMAT_VERSION,
+                    &header.round,
+                )
+            }
+            _ => Ok(()),
+        };
+        let save_records = || {
+            let (digests, sent_round) = run_concurrently(
+                || replace_record(&digests_path, UPDATE_DIGESTS_FORMAT_VERSION, &digests),
+                save_sent_round,
+            );
+            digests.and(sent_round)?;
+            sync_parent(&digests_path).map_err(|error| FileError::new(&digests_path, error))
+        };
+        let write_file = || {
             // Creating a directory takes a sync, which must not delay the receipt.
             create_directory(get_parent(&self.get_receipt_path(0)))?;
             let file =
                 write_temporary_file(&path, &encode_record(SUBMISSION_FORMAT_VERSION, &saved))?;
-            file.as_file().sync_all()?;
+            file.as_file().sync_all().map(|()| file)
+        };
+        let (file, records): (io::Result<_>, _) = run_concurrently(write_file, save_records);
+        records?;
+        let save = || {
+            let file = file?;
             let is_new = match file.persist_noclobber(&path) {
                 Err(error) if error.error.kind() == ErrorKind::AlreadyExists => false,
                 result => result.map(|_| true)?,
@@ -425,6 +432,22 @@ pub(crate) fn replace_json(path: &Path, value: &impl Serialize) -> Result<(), Fi
 fn write_json(path: &Path, value: &impl Serialize) -> io::Result<()> {
     write_synced_file(path, &serde_json::to_vec(value)?)?;
     sync_parent(path)
+}
+
+/// Runs `second` on another thread, so that the syncs of both overlap.
+fn run_concurrently<A, B: Send>(
+    first: impl FnOnce() -> A,
+    second: impl FnOnce() -> B + Send,
+) -> (A, B) {
+    std::thread::scope(|scope| {
+        let second = scope.spawn(second);
+        (
+            first(),
+            second
+                .join()
+                .unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+        )
+    })
 }
 
 /// Replaces the record at `path` atomically.
