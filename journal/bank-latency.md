@@ -32,10 +32,31 @@ Whole proofs on one thread of a shared AMD EPYC, release builds taking turns in 
 
 The price: the scan branches on each outlier, so the time depends a little on their number.
 
+## Syncs
+
+Between the proof and the first byte, the bank synced three files and two directories in turn: the round in which it sent the update, the update's digests, and the submission. Only the link that makes the submission visible must follow the others.
+The three files are now synced at once, so three syncs in sequence remain of five. `upload.json` and `upload.lock` are no longer written.
+
+## Rejected: uploading the masked update during the proof
+
+It could start after the masks, some 400 ms earlier. A bank gains the lesser of that and its upload time:
+
+| Link | Upload of 7.3 MB | From `submit` to the last byte, with a proof of 0.55 s | Gain |
+|---|--:|--:|--:|
+| 1 Gbit/s | 0.06 s | 0.61 s | 0.06 s |
+| 100 Mbit/s | 0.58 s | 1.13 s | 0.4 s |
+| 20 Mbit/s | 2.9 s | 3.5 s | 0.4 s |
+
+These are computed, not measured. The turnaround gains nothing: a bank that follows the advice ends its upload 16 s before the deadline, and would only train 0.4 s longer, of 600.
+
+It would not leak the update, since a crash leads to a new proof with new masks. But it costs three things that the service relies on:
+
+- **A node would hold megabytes that no signed header covers.** Enrollment, the limit of three attempts, resumption and the copy are all keyed by the digest of the whole body, which includes the proof.
+- **The body would be read twice.** Its projection needs the challenge from the proof, which is why the proof comes first. Both holders would project after the last byte, on the path to the receipt.
+- **Bytes would be sent before they are saved.** A bank that crashed could not resume them, and ranks would each send their own masked update before one submission wins.
+
 ## Not built
 
 - **Skipping the dummies** would save about 3% more, and let the service estimate an update's sparsity from the proving time.
-- **Uploading the masked update during the proof.** It could start after the masks, some 400 ms earlier. But the signed header names the digest of the whole body, so a node would store megabytes that no header covers yet.
-  The submission would also be sent before it is saved: a bank that crashed would have to prove again, and its first bytes would be wasted. It needs a second kind of header, and a resumable upload whose tail does not exist yet.
 - **Keeping freed pages** (`MIMALLOC_PURGE_DELAY=-1`) removed 6% of the page faults, and no measurable time.
 - **Storing the generators** would save the command line at most half of their 14%, since both libraries load only compressed points.

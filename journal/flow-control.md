@@ -89,7 +89,6 @@ First the misses above, and `bad_day.toml` on real machines, which was not run. 
 
 1. **One failure detector.** [Done](failure-detector.md), without capacities.
 2. **Folds fail on silence, not on duration.** The first two folds of an overload still time out, before the scheduler has a measured duration. `LEADER_CHANGE_TIMEOUT` in the ingest role should follow the measured commit.
-3. **One upload at a time.** A call now sends nothing before its credit, so a hedge is already a query for the offset. What is left: delete `awaits_credit` and `omits_eager_bytes` for banks; let a bank's progressing call keep its body against a newer one, as it does against a copy (`TAKEOVER_TIMEOUT`), while the newer gets statuses (`is_stuck` must not count that wait);
-   then delete `upload.lock`. Replace leads and rate samples by one watchdog that moves on neither progress nor a wait.
-4. **Admission for small bodies, verifiers and coordinators' CPU.** Bodies of up to 120 KiB bypass it, so 30,000 banks with a tiny model behave as before. The memory budget's penalties may be unnecessary behind admission.
-5. **The upload limit as a setting**, announced with the round.
+3. **One upload at a time.** [Done](resumable-upload.md).
+4. **Admission for small bodies, verifiers and coordinators' CPU.** [Built, and short of its target](small-body-overload.md).
+5. **The upload limit as a setting.** Done: `upload_limit`.

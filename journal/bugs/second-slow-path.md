@@ -9,7 +9,7 @@ Earlier rules that moved more readily [cost most banks of such a link the round]
 But a model tester put 12 banks on one link of 5 or 7 Mbit/s, without any fault: 18 of 60 submissions got `body_missing`, against none of 72 before. Every such bank sends test transfers,
 whose bytes displace bodies and do not count as a congestion. With 16 banks on 3.5 Mbit/s, they had added 10% to the bytes sent.
 
-**Fix.** The upload leaves up to three slow paths, within [a budget of repeated bytes](../resumable-upload.md) that is waived only if the body would otherwise be refused.
+**Fix.** The upload leaves up to three slow paths, within [a budget of repeated bytes](../resumable-upload.md) that grows only if the body would otherwise be refused.
 
 **Cost.** A bank whose own link is far too slow for the upload limit repeats more than before. An upload stays on a fourth slow path while that delivers bytes.
 

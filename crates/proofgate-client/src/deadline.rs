@@ -39,6 +39,7 @@ impl Session {
             time,
             lead_time,
             is_header_logged,
+            bank_count: current.announcement.statement.bank_count,
             upload_terms: UploadTerms {
                 deadline: time.into(),
                 min_upload_rate: current.min_upload_rate,

@@ -22,6 +22,8 @@ use crate::{
 
 /// The wait of a long poll whose event may be imminent.
 pub(crate) const SHORT_POLL: Duration = Duration::from_secs(1);
+const MAX_POLLS_PER_SECOND: u32 = 1_000;
+const MAX_POLL_FACTOR: u32 = 16;
 /// Every so many consecutive polls go to all coordinators, in case the preferred one is stale.
 /// A correct coordinator notices that itself, and each broadcast may open connections, so they are rare.
 const BROADCAST_INTERVAL: u32 = 16;
@@ -159,6 +161,14 @@ pub(crate) fn is_permanent(status: &Status) -> bool {
 }
 
 impl Session {
+    /// Returns the wait of a poll that follows `pending_count` pending answers. It grows while a round is late, until the
+    /// polls of all its banks together are no load, since they would otherwise slow an overloaded service further.
+    pub(crate) fn compute_poll_wait(&self, pending_count: u32) -> Duration {
+        let bank_count = self.0.deadline.lock().map_or(0, |it| it.bank_count);
+        let max_factor = (bank_count / MAX_POLLS_PER_SECOND).clamp(1, MAX_POLL_FACTOR);
+        SHORT_POLL * pending_count.clamp(1, max_factor)
+    }
+
     /// Returns the first response that passes `check`, and prefers its coordinator from then on.
     /// A response that fails `check` counts as a failure of its node.
     pub(crate) async fn call_coordinators<R: Request>(
@@ -293,7 +303,9 @@ impl Session {
         let run_attempt = |(index, endpoint): (usize, Endpoint)| async move {
             let mut failure_count = 0;
             loop {
-                let schedule = schedule.shorten_wait(started_at.elapsed());
+                let mut schedule = schedule.shorten_wait(started_at.elapsed());
+                // A new attempt waits at the end of a busy coordinator's queue. A dead connection is replaced much earlier.
+                schedule.attempt_timeout = schedule.attempt_timeout.max(2 * started_at.elapsed());
                 let mut request = request.clone();
                 request.set_wait_ms(schedule.get_wait_ms());
                 match self

@@ -156,7 +156,8 @@ impl Session {
                 let remainder = deadline.map_or(Duration::ZERO, |deadline| {
                     deadline.saturating_duration_since(Instant::now())
                 });
-                let wait = remainder + SHORT_POLL.mul_f64(rand::random_range(0.8..1.2));
+                let wait = remainder
+                    + (self.compute_poll_wait(pending_count)).mul_f64(rand::random_range(0.8..1.2));
                 let schedule = Schedule::for_poll(
                     wait.min(Duration::from_millis(MAX_WAIT_MS.into())),
                     pending_count,

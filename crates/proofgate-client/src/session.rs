@@ -309,5 +309,6 @@ pub(crate) struct Deadline {
     /// It is fixed with `time`, since no round trip is known while the connections are being renewed.
     pub(crate) lead_time: Duration,
     pub(crate) is_header_logged: bool,
+    pub(crate) bank_count: u32,
     pub(crate) upload_terms: UploadTerms,
 }

@@ -58,6 +58,7 @@ impl Store {
             .join(format!("round-{round}.json"))
     }
 
+    /// The digests of an update would confirm a guess of it, so they are not part of the receipt, which banks hand to auditors.
     fn get_fingerprint_path(&self, submission: Digest) -> PathBuf {
         self.directory
             .join("updates")

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Error, Session,
     answer_error::AnswerError,
-    failover::{SHORT_POLL, Schedule, compute_backoff},
+    failover::{Schedule, compute_backoff},
     run_blocking, storage,
     upload::UploadHistory,
     upload_record::UploadRecord,
@@ -245,7 +245,8 @@ impl Session {
                     let is_due = |may_poll: &bool| *may_poll && !options.disconnect_after_upload;
                     _ = may_poll.wait_for(is_due).await;
                 }
-                let schedule = Schedule::for_poll(SHORT_POLL, pending_count);
+                let schedule =
+                    Schedule::for_poll(self.compute_poll_wait(pending_count), pending_count);
                 let request = self.create_poll(outgoing, min_log_index, is_uploading, schedule);
                 let check = |progress: &Progress| self.check_progress(outgoing, progress);
                 self.call_coordinators(request, schedule, check).await
@@ -321,7 +322,9 @@ impl Session {
                 Some(()) = OptionFuture::from(probed_at.map(wait_for_probe)), if upload.is_some() || log_index == 0 => {
                     let request = self.create_poll(outgoing, log_index, upload.is_some(), Schedule::IMMEDIATE);
                     let check = |progress: &Progress| self.check_progress(outgoing, progress);
-                    let schedule = Schedule { is_urgent: true, ..Schedule::IMMEDIATE };
+                    // A coordinator that answers late is within reach, and the others are likely to be as busy.
+                    let is_urgent = *self.0.hedge_extension.lock() < STALL_TIMEOUT || was_suspended;
+                    let schedule = Schedule { is_urgent, ..Schedule::IMMEDIATE };
                     call = self.call_coordinators(request, schedule, check).boxed();
                     (probed_at, was_suspended) = (None, false);
                     continue;

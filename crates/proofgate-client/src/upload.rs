@@ -15,7 +15,7 @@ use proofgate_proto::upload::{Credit, EAGER_BYTES, Upload, UploadStatus};
 use proofgate_transport::{Code, ConnectionHandle, Endpoint, Status, is_connection_failure};
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep, sleep_until, timeout},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 
 use crate::{Session, failover::compute_backoff, upload_record::UploadRecord};
@@ -31,7 +31,8 @@ pub(crate) struct UploadHistory {
     pub attempt_count: u32,
     /// The log index of the latest successful upload, or 0.
     pub log_index: u64,
-    /// Becomes true when the last byte has been handed to a connection, or when the upload stalls.
+    /// Becomes true when the last byte has been handed to a connection, or when the upload stalls. It is false
+    /// while the upload waits for its admission.
     pub may_poll: watch::Sender<bool>,
 }
 
@@ -220,6 +221,11 @@ impl BankUpload<'_> {
                     (self.state.lock()).record_offset(node, credit.received_bytes, now);
                     continue;
                 }
+                Ok(UploadStatus::Queued { next_status_ms, .. }) if is_query => {
+                    let duration = Duration::from_millis(next_status_ms.into());
+                    self.state.lock().record_wait(node, duration, now);
+                    continue;
+                }
                 Ok(_) => Status::unavailable(format!("{node} ended the upload without a result")),
                 Err(status) => status,
             };
@@ -303,9 +309,27 @@ impl BankUpload<'_> {
 impl Call<'_> {
     fn record_status(&self, status: &UploadStatus) {
         let (upload, previous_bytes) = (self.upload, self.credit.borrow().received_bytes);
-        let UploadStatus::InProgress { credit, partners } = status else {
-            return upload.record.lock().record_receipt(upload.body.len());
+        let (credit, partners) = match *status {
+            UploadStatus::InProgress {
+                credit,
+                ref partners,
+            } => (credit, partners),
+            UploadStatus::Queued {
+                next_status_ms,
+                needs_polls,
+            } => {
+                let duration = Duration::from_millis(next_status_ms.into());
+                (upload.state.lock()).record_wait(self.node, duration, Instant::now().into());
+                upload.record.lock().record_wait(duration);
+                upload.may_poll.send_replace(needs_polls);
+                self.credit.send_replace(Credit::default());
+                return upload.changed.notify_one();
+            }
+            _ => return upload.record.lock().record_receipt(upload.body.len()),
         };
+        if (self.sent.lock()).is_some_and(|it| it.0 == upload.request.length) {
+            upload.may_poll.send_replace(true);
+        }
         let latest = credit.unwrap_or_default();
         self.credit.send_replace(latest);
         let held_bytes = credit.map(|it| HeldBytes {
@@ -351,8 +375,11 @@ impl Call<'_> {
             connection.replace_if_silent().await;
         }
         loop {
-            let stall_timeout = (upload.state.lock()).get_stall_timeout(Instant::now().into());
-            if timeout(stall_timeout, credit.changed()).await.is_err() {
+            let stall_time = upload.state.lock().get_stall_time().map(Instant::from_std);
+            let check_time = stall_time
+                .into_iter()
+                .fold(Instant::now() + STALL_TIMEOUT, Instant::max);
+            if timeout_at(check_time, credit.changed()).await.is_err() {
                 connection.replace_if_silent().await;
                 continue;
             }

@@ -2,7 +2,7 @@
 
 use std::{fmt, time::Duration};
 
-use proofgate_core::timeouts::STALL_TIMEOUT;
+use proofgate_core::{flow::MAX_STATUS_INTERVAL, timeouts::STALL_TIMEOUT};
 use proofgate_transport::Endpoint;
 use tokio::time::Instant;
 
@@ -14,7 +14,7 @@ pub(crate) struct UploadRecord {
     pub is_resumed: bool,
     /// Whether this process has sent any of it.
     pub has_sent: bool,
-    /// The time of the latest status, or else of the start of the upload.
+    /// The time of the latest status, or else of the start of the upload. A node that announces a pause moves it to its end.
     pub updated_at: Option<Instant>,
     /// The bytes that nodes have confirmed, including those that were sent twice.
     confirmed_bytes: u64,
@@ -30,6 +30,11 @@ impl UploadRecord {
     pub fn begin_upload(&mut self) -> (Vec<(Endpoint, u64)>, bool) {
         self.updated_at = Some(Instant::now());
         (self.holders.clone(), self.is_resumed && !self.has_sent)
+    }
+
+    /// Records a status after which the node is silent for `duration`. A queue says nothing about the bank's link.
+    pub fn record_wait(&mut self, duration: Duration) {
+        self.updated_at = Some(Instant::now() + duration.min(MAX_STATUS_INTERVAL));
     }
 
     /// Records a status that confirms `byte_count` further bytes, which end at `end_offset`.

@@ -135,6 +135,8 @@ pub struct IngestLoad {
     pub upload_count: u32,
     /// Whether uploads are waiting for the service.
     pub is_backlogged: bool,
+    /// Whether they wait for their admission, because a resource is saturated. A node that is stuck is only backlogged.
+    pub is_saturated: bool,
     /// The open uploads from banks.
     pub uploads: Vec<UploadProgress>,
     /// The unfinished uploads whose connections have closed, each with the milliseconds since its last byte.

@@ -90,6 +90,8 @@ pub struct IngestView {
     pub incarnation: u64,
     /// The number of uploads and replica writes in progress.
     pub upload_count: u32,
+    /// Whether banks wait for its threads or in its queue.
+    pub is_busy: bool,
     /// The bytes of bodies that it receives per second.
     pub write_rate: u32,
     /// The time since its last heartbeat.

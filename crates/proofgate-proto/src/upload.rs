@@ -73,6 +73,13 @@ pub enum UploadStatus {
         /// The statement with the verdict of its site, if that was asked for and came in time.
         verdicts: Option<Arc<Signed<Verdicts>>>,
     },
+    /// The bank's upload waits for its admission. As the answer to a query, it says that of the node which the bank finds silent.
+    Queued {
+        /// The time until the next status, if the wait lasts that long.
+        next_status_ms: u32,
+        /// Whether the bank must keep polling, because heartbeats cannot list all waiting uploads.
+        needs_polls: bool,
+    },
 }
 
 /// The flow control of an [`Upload`].

@@ -90,6 +90,8 @@ pub struct Client {
     dial_options: DialOptions,
     connections: Arc<Mutex<HashMap<Endpoint, SharedConnection>>>,
     traffic: Arc<Traffic>,
+    /// The timeout of a ping after a late answer to one, and its expiry.
+    pub(crate) ping_timeout: Arc<Mutex<Option<(Duration, Instant)>>>,
     /// The further task that requests name.
     task: Option<TaskId>,
     blocklist: Blocklist,
@@ -113,6 +115,7 @@ impl Client {
             dial_options: DialOptions::new(proxy_rule),
             connections: Arc::default(),
             traffic: Arc::default(),
+            ping_timeout: Arc::default(),
             task: None,
             blocklist: Blocklist::default(),
             relays: None,

@@ -98,9 +98,10 @@ pub(crate) async fn open_connection(
             .await
             .map_err(|_| format!("no TLS handshake within {handshake_timeout:?}"))?
     };
-    let route = options
+    let mut route = options
         .resolve_route(&identity.get_peers().find_address(hops[0]))
         .await?;
+    route.link_traffic = profile.client_keepalive.is_link_shared.then_some(traffic);
     let (stream, round_trip) =
         (route.connect(handshake).await).map_err(|status| status.message().to_owned())?;
     let round_trip = round_trip.min(MAX_CLIENT_ROUND_TRIP);

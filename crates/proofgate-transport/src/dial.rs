@@ -20,7 +20,7 @@ use tokio::{
 use tonic::Status;
 use tower::ServiceExt;
 
-use crate::{Proxy, call_hedged, proxy::ProxyRule};
+use crate::{Proxy, call_hedged, keepalive::Traffic, proxy::ProxyRule};
 
 pub(crate) type BoxError = Box<dyn Error + Send + Sync>;
 
@@ -31,6 +31,7 @@ const ADDRESS_DELAY: Duration = Duration::from_millis(250);
 /// A handshake that an outage has interrupted gets a successor after this time. An overloaded server would only
 /// be slowed by an earlier one. A successor that stalls too is replaced, after twice as long each time.
 const HANDSHAKE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_BUSY_INTERVAL_COUNT: u32 = 5;
 
 /// Returns the time until the next dial. The kernel retransmits a SYN with exponential backoff, so a new
 /// dial finds a healed network sooner. The jitter spreads the clients that one outage has cut off.
@@ -53,6 +54,8 @@ pub(crate) struct DialOptions {
 pub(crate) struct Route<'a> {
     target: Uri,
     pub proxy: Option<&'a Proxy>,
+    /// The traffic of all connections of a client that has one link.
+    pub link_traffic: Option<&'a Traffic>,
     source_address: Option<IpAddr>,
     round_trip: Duration,
     /// The addresses of the proxy if there is one, or else of the target.
@@ -79,6 +82,7 @@ impl DialOptions {
         Ok(Route {
             target,
             proxy,
+            link_traffic: None,
             source_address: self.source_address,
             round_trip: *self.round_trip.lock(),
             addresses: addresses.collect(),
@@ -98,7 +102,15 @@ impl Route<'_> {
             let successor = async {
                 let backoff =
                     Backoff::new(HANDSHAKE_STALL_TIMEOUT + 2 * self.round_trip, Duration::MAX);
-                sleep(backoff.compute_delay(0)).await;
+                let count_bytes = || self.link_traffic.map(|it| it.get_byte_counts().1);
+                // While other connections receive bytes, the link is up, and the server is probably busy.
+                for _ in 0..MAX_BUSY_INTERVAL_COUNT {
+                    let byte_count = count_bytes();
+                    sleep(backoff.compute_delay(0)).await;
+                    if count_bytes() == byte_count {
+                        break;
+                    }
+                }
                 let mut stall_count = 0;
                 loop {
                     let socket = self.dial_repeatedly(address).await?;

@@ -238,6 +238,10 @@ impl MonitoredStream {
         }
     }
 
+    pub fn get_socket(&self) -> &TcpStream {
+        &self.socket
+    }
+
     /// Has `runtime` poll the socket. Otherwise every read needs a wake-up from another runtime.
     pub fn move_to_runtime(&mut self, runtime: &Handle) -> io::Result<()> {
         let _context = runtime.enter();

@@ -19,6 +19,11 @@ const IDLE_CHECK_DELAY: Duration = Duration::from_millis(200);
 /// The time that a ping gets, beside two round trips.
 const PING_TIMEOUT: Duration = Duration::from_millis(100);
 
+/// A needless replacement costs a busy server a handshake. So it multiplies that time by up to this factor, twice at most.
+const PING_TIMEOUT_FACTOR: u32 = 8;
+/// The longer timeout lasts for this many times its own length.
+const PING_TIMEOUT_LIFETIME: u32 = 10;
+
 /// The connection on which the calls to one endpoint currently start.
 pub struct ConnectionHandle<'a> {
     client: &'a Client,
@@ -114,8 +119,22 @@ impl ConnectionHandle<'_> {
         let activity = &self.connection.activity;
         let response_count = activity.count_responses();
         activity.request_ping();
-        sleep(PING_TIMEOUT + 2 * self.get_round_trip()).await;
-        (self.replace_unless(|| activity.count_responses() != response_count)).await
+        let (start, raised) = (Instant::now(), *self.client.ping_timeout.lock());
+        let ping_timeout = (raised.filter(|it| start < it.1)).map_or(PING_TIMEOUT, |it| it.0);
+        sleep(ping_timeout + 2 * self.get_round_trip()).await;
+        let has_answered = || activity.count_responses() != response_count;
+        if has_answered() {
+            return false;
+        }
+        let is_replaced = self.replace_unless(has_answered).await;
+        if !is_replaced {
+            let max_timeout =
+                ping_timeout.min(PING_TIMEOUT * PING_TIMEOUT_FACTOR) * PING_TIMEOUT_FACTOR;
+            let timeout = (2 * start.elapsed()).min(max_timeout);
+            *self.client.ping_timeout.lock() =
+                Some((timeout, Instant::now() + timeout * PING_TIMEOUT_LIFETIME));
+        }
+        is_replaced
     }
 
     /// Opens a new connection for later calls, and then closes this one unless it `has_recovered`.

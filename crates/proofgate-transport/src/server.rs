@@ -2,6 +2,7 @@
 
 use std::{
     net::SocketAddr,
+    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -15,10 +16,11 @@ use futures::{
 };
 use proofgate_core::{Role, timeouts::STALL_TIMEOUT};
 use tokio::{
+    io::Interest,
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
-    task::JoinSet,
+    task::{JoinSet, yield_now},
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
@@ -26,7 +28,7 @@ use tonic::Status;
 
 use crate::{
     BankLimits, Identity, Peer, RequestPermit, Router,
-    capacity::{ConnectionTable, HandshakeCounts},
+    capacity::{ConnectionTable, HandshakeCounts, HandshakeEntry},
     dial::BoxError,
     keepalive::{Activity, MonitoredStream},
     limits::{BankTable, BankUsage},
@@ -64,6 +66,8 @@ struct Server {
     authorizer: Authorizer,
     handshakes_saturated: Notify,
     handshake_counts: HandshakeCounts,
+    /// The turns for the answer to a client's first message, which is most of a handshake's work.
+    handshake_turns: Semaphore,
     runtimes: Runtimes,
     bank_connection_count: AtomicUsize,
     bulk_connection_count: AtomicUsize,
@@ -106,6 +110,7 @@ pub fn serve(
         authorizer,
         handshakes_saturated: Notify::new(),
         handshake_counts: HandshakeCounts::default(),
+        handshake_turns: Semaphore::new(runtimes.handshakes.metrics().num_workers()),
         runtimes,
         bank_connection_count: AtomicUsize::default(),
         bulk_connection_count: AtomicUsize::default(),
@@ -156,30 +161,8 @@ impl Server {
         address: SocketAddr,
         handshake_permit: OwnedSemaphorePermit,
     ) {
-        let expired = async {
-            let (start, mut entry) = (
-                Instant::now(),
-                self.handshake_counts.add_handshake(address.ip()),
-            );
-            sleep(FLOOD_HANDSHAKE_TIMEOUT).await;
-            let saturated = || {
-                timeout_at(
-                    start + HANDSHAKE_TIMEOUT,
-                    self.handshakes_saturated.notified(),
-                )
-            };
-            while saturated().await.is_ok()
-                && start.elapsed() < SATURATED_HANDSHAKE_TIMEOUT
-                && entry.try_extend(self.connections.max_handshakes)
-            {}
-        };
         // Boxed, so that an established connection does not retain the state of its handshake.
-        let accepted = tokio::select! {
-            biased;
-            accepted = Box::pin(self.open_session(socket)) => accepted,
-            () = expired => Err("the handshake timed out".into()),
-        };
-        let (accepted, runtime) = match accepted {
+        let (accepted, runtime) = match Box::pin(self.run_handshake(socket, address)).await {
             Ok(accepted) => accepted,
             Err(error) => return tracing::debug!(%address, %error, "connection refused"),
         };
@@ -203,6 +186,63 @@ impl Server {
         task.join_next().await;
     }
 
+    /// Only the time in which the server waits for the client can end a handshake. A burst waits for its turns instead, and the
+    /// handshakes that have had one finish first. Otherwise all would advance together, and expire together.
+    async fn run_handshake(
+        &self,
+        socket: TcpStream,
+        address: SocketAddr,
+    ) -> Result<(Accepted, Handle), BoxError> {
+        let mut entry = self.handshake_counts.add_handshake(address.ip());
+        let mut stream = configure_socket(socket, Arc::default())?;
+        stream.move_to_runtime(&self.runtimes.handshakes)?;
+        let (socket, mut start) = (stream.get_socket(), Instant::now());
+        self.run_until_expiry(socket.readable(), start, &mut entry)
+            .await??;
+        let queued_at = Instant::now();
+        let turn = self.handshake_turns.acquire().await?;
+        // This returns after the tasks whose clients have answered.
+        yield_now().await;
+        start += queued_at.elapsed();
+        if socket.ready(Interest::READABLE).await?.is_read_closed() {
+            return Err("the client has closed the connection".into());
+        }
+        let is_remote = !address.ip().to_canonical().is_loopback();
+        let mut session = pin!(self.open_session(stream, is_remote));
+        if let Some(result) = session.as_mut().now_or_never() {
+            return result;
+        }
+        drop(turn);
+        self.run_until_expiry(session, start, &mut entry).await?
+    }
+
+    /// Runs `step` of a handshake that has waited for its client since `start`.
+    async fn run_until_expiry<T>(
+        &self,
+        step: impl Future<Output = T>,
+        start: Instant,
+        entry: &mut HandshakeEntry<'_>,
+    ) -> Result<T, BoxError> {
+        let expired = async {
+            sleep_until(start + FLOOD_HANDSHAKE_TIMEOUT).await;
+            let saturated = || {
+                timeout_at(
+                    start + HANDSHAKE_TIMEOUT,
+                    self.handshakes_saturated.notified(),
+                )
+            };
+            while saturated().await.is_ok()
+                && start.elapsed() < SATURATED_HANDSHAKE_TIMEOUT
+                && entry.try_extend(self.connections.max_handshakes)
+            {}
+        };
+        tokio::select! {
+            biased;
+            result = step => Ok(result),
+            () = expired => Err("the handshake timed out".into()),
+        }
+    }
+
     fn choose_runtime(&self, peer: Peer, protocol: Option<&[u8]>) -> Handle {
         let banks = &self.runtimes.banks;
         match peer.principal.role {
@@ -216,10 +256,11 @@ impl Server {
         }
     }
 
-    async fn open_session(&self, socket: TcpStream) -> Result<(Accepted, Handle), BoxError> {
-        let is_remote = !socket.peer_addr()?.ip().to_canonical().is_loopback();
-        let mut stream = configure_socket(socket, Arc::default())?;
-        stream.move_to_runtime(&self.runtimes.handshakes)?;
+    async fn open_session(
+        &self,
+        stream: MonitoredStream,
+        is_remote: bool,
+    ) -> Result<(Accepted, Handle), BoxError> {
         let activity = stream.activity.clone();
         let credentials = self.identity.refresh_credentials();
         let acceptor = TlsAcceptor::from(credentials.server_config.clone());

@@ -1,6 +1,6 @@
 //! Decides how many uploads a node receives at once. The others wait at their banks, in order of arrival.
 //!
-//! Once a link, a CPU or a disk is saturated, a further upload adds no throughput. It only lengthens the queue in which
+//! Once a link, a CPU, a disk, the verifiers or the log is saturated, a further upload adds no throughput. It only lengthens the queue in which
 //! heartbeats, statuses, folds and syncs wait too. So the limit follows the measured queueing delay: it grows while that is
 //! low, and shrinks while it is high. What remains of a delay at the lowest limit has another cause, and no longer counts.
 
@@ -14,14 +14,22 @@ use crate::{
     timeouts::{SLOW_COPY_DELAY, compute_body_window},
 };
 
+use super::{EAGER_BYTES, MAX_STATUS_INTERVAL, STATUS_INTERVAL};
+
 /// The interval between two calls of [`Admission::adjust_limit`].
 pub const ADMISSION_INTERVAL: Duration = Duration::from_millis(250);
 /// A fold, which moves as much as a body, then still meets its timeout beside the uploads.
 const MAX_NETWORK_DELAY: Duration = Duration::from_millis(50);
 /// The log of a coordinator on the same disk is then not slow.
 const MAX_DISK_DELAY: Duration = Duration::from_millis(200);
+/// The same for the wait for a verifier, and for the time that a commit takes. Evidence then still arrives in time.
+const MAX_EVIDENCE_DELAY: Duration = Duration::from_millis(400);
+/// The limit counts large bodies. This many small ones count as one, since they are efficient only in batches.
+const LARGE_BODY_WEIGHT: usize = 16;
 const INITIAL_LIMIT: usize = 8;
 const MIN_LIMIT: usize = 2;
+/// The statuses of waiting uploads become rarer, until all together are no more than this.
+const MAX_STATUSES_PER_SECOND: u32 = 500;
 /// From this share of the allowed delay on, the resource is saturated.
 const SATURATED_PRESSURE: f64 = 0.5;
 
@@ -34,6 +42,10 @@ pub struct NodeLoad {
     pub write_time: Duration,
     /// The time by which the copies of its uploads are behind them. They go before new uploads.
     pub copy_delay: Duration,
+    /// The time for which its oldest proof has waited for a verifier.
+    pub verifier_delay: Duration,
+    /// The time that the coordinators take to commit one of its batches.
+    pub commit_time: Duration,
 }
 
 /// The resource for which uploads wait.
@@ -45,17 +57,23 @@ pub enum Bottleneck {
     /// Its disk.
     #[strum(to_string = "disk")]
     Disk,
+    /// The verifiers of its site.
+    #[strum(to_string = "verifiers")]
+    Verifiers,
+    /// The coordinators' CPUs, disks or links.
+    #[strum(to_string = "coordinators")]
+    Coordinators,
 }
 
 /// The uploads from banks to one node, each with a key that grows with its arrival. Copies need no admission.
 pub struct Admission {
     limit: usize,
-    /// Each with the time for which its grant will count. The first part of the key is false if it resumes a body.
-    waiting: BTreeMap<(bool, u64), Duration>,
-    /// Each with the time until which it counts toward the limit.
-    granted: BTreeMap<u64, Instant>,
-    /// The round trip, the write time and the copy delay without a queue: the lowest since the node was last idle.
-    baselines: [Duration; 3],
+    /// Each with the length of its body. The first part of the key is false if it resumes a body.
+    waiting: BTreeMap<(bool, u64), usize>,
+    /// Each with the time until which it counts toward the limit, and its weight.
+    granted: BTreeMap<u64, (Instant, usize)>,
+    /// The delays without a queue: the lowest since the node was last idle.
+    baselines: [Duration; 5],
     /// The latest resource that was saturated, since the queue was last empty.
     bottleneck: Option<Bottleneck>,
 }
@@ -66,7 +84,7 @@ impl Default for Admission {
             limit: INITIAL_LIMIT,
             waiting: BTreeMap::new(),
             granted: BTreeMap::new(),
-            baselines: [Duration::MAX; 3],
+            baselines: [Duration::MAX; 5],
             bottleneck: None,
         }
     }
@@ -76,8 +94,7 @@ impl Admission {
     /// Queues an upload. One that `resumes` a body precedes all new ones. Its grant counts for the default body window at most,
     /// so that no slow or silent bank keeps others waiting for longer.
     pub fn add_upload(&mut self, key: u64, resumes: bool, body_length: usize) {
-        let body_window = compute_body_window(&RoundSettings::default(), body_length);
-        self.waiting.insert((!resumes, key), body_window);
+        self.waiting.insert((!resumes, key), body_length);
     }
 
     /// Removes an upload that has ended, with its copies.
@@ -93,16 +110,38 @@ impl Admission {
 
     /// Returns the uploads that may start now. Call it after every other change.
     pub fn grant_uploads(&mut self, now: Instant) -> Vec<u64> {
-        self.granted.retain(|_, expires_at| now < *expires_at);
-        let mut keys = Vec::new();
-        while self.granted.len() < self.limit
-            && let Some(((_, key), body_window)) = self.waiting.pop_first()
+        self.granted.retain(|_, (expires_at, _)| now < *expires_at);
+        let (mut keys, mut total_weight) = (Vec::new(), self.sum_weights());
+        while total_weight < self.limit * LARGE_BODY_WEIGHT
+            && let Some(((_, key), body_length)) = self.waiting.pop_first()
         {
-            self.granted.insert(key, now + body_window);
+            let body_window = compute_body_window(&RoundSettings::default(), body_length);
+            let weight = if body_length > EAGER_BYTES {
+                LARGE_BODY_WEIGHT
+            } else {
+                1
+            };
+            self.granted.insert(key, (now + body_window, weight));
+            total_weight += weight;
             keys.push(key);
         }
         self.bottleneck.take_if(|_| self.waiting.is_empty());
         keys
+    }
+
+    fn sum_weights(&self) -> usize {
+        self.granted.values().map(|it| it.1).sum()
+    }
+
+    /// Returns the number of uploads that wait.
+    pub fn count_waiting(&self) -> usize {
+        self.waiting.len()
+    }
+
+    /// Returns the time until the next status of an upload that has waited for `duration`.
+    pub fn compute_status_interval(&self, duration: Duration) -> Duration {
+        let interval = Duration::from_secs(self.waiting.len() as u64) / MAX_STATUSES_PER_SECOND;
+        (interval.min(duration)).clamp(STATUS_INTERVAL, MAX_STATUS_INTERVAL)
     }
 
     /// Returns the saturated resource for which uploads wait, and their number.
@@ -112,18 +151,35 @@ impl Admission {
 
     /// Moves the limit by one step.
     pub fn adjust_limit(&mut self, load: NodeLoad) {
-        let samples = [load.round_trip, load.write_time, load.copy_delay];
-        self.baselines = [0, 1, 2].map(|index| self.baselines[index].min(samples[index]));
-        let network = (samples[0] - self.baselines[0]).div_duration_f64(MAX_NETWORK_DELAY);
-        let network =
-            network.max((samples[2] - self.baselines[2]).div_duration_f64(SLOW_COPY_DELAY));
-        let disk = (samples[1] - self.baselines[1]).div_duration_f64(MAX_DISK_DELAY);
-        let (pressure, count) = (network.max(disk), self.granted.len());
+        let delays = [
+            (load.round_trip, MAX_NETWORK_DELAY, Bottleneck::Network),
+            (load.copy_delay, SLOW_COPY_DELAY, Bottleneck::Network),
+            (load.write_time, MAX_DISK_DELAY, Bottleneck::Disk),
+            (
+                load.verifier_delay,
+                MAX_EVIDENCE_DELAY,
+                Bottleneck::Verifiers,
+            ),
+            (
+                load.commit_time,
+                MAX_EVIDENCE_DELAY,
+                Bottleneck::Coordinators,
+            ),
+        ];
+        let (samples, count) = (
+            delays.map(|it| it.0),
+            self.sum_weights().div_ceil(LARGE_BODY_WEIGHT),
+        );
+        let (mut pressure, mut bottleneck) = (0.0, None);
+        for ((sample, limit, resource), baseline) in delays.into_iter().zip(&mut self.baselines) {
+            *baseline = sample.min(*baseline);
+            let share = (sample - *baseline).div_duration_f64(limit);
+            if share > pressure {
+                (pressure, bottleneck) = (share, Some(resource));
+            }
+        }
         if pressure >= SATURATED_PRESSURE {
-            self.bottleneck = Some(match disk > network {
-                true => Bottleneck::Disk,
-                false => Bottleneck::Network,
-            });
+            self.bottleneck = bottleneck;
         }
         let factor = pressure.recip().clamp(0.75, 2.0);
         if pressure <= 1.0 {

@@ -25,3 +25,5 @@ pub use watchdog::{HeldBytes, UploadTerms};
 pub const BLOCK_BYTES: usize = 256 << 10;
 /// The interval at which a node that can make progress sends the status of an upload.
 pub const STATUS_INTERVAL: Duration = Duration::from_millis(250);
+/// The longest interval between the statuses of an upload that waits for its admission.
+pub const MAX_STATUS_INTERVAL: Duration = Duration::from_secs(4);

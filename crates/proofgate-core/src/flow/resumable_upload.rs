@@ -10,7 +10,7 @@ use std::{
 };
 
 use super::{
-    BLOCK_BYTES,
+    BLOCK_BYTES, MAX_STATUS_INTERVAL,
     watchdog::{CallHealth, HeldBytes, UploadTerms, Watchdog},
 };
 use crate::{
@@ -30,9 +30,9 @@ const MAX_TARGET_COUNT: usize = 24;
 const CONFIRMING_NODE_COUNT: usize = 2;
 /// The bank's own link may be the slow part of every path, so it leaves only this many that still deliver bytes.
 const MAX_SLOW_PATH_COUNT: u32 = 3;
-/// Those moves repeat this share of the body or one block at most, unless the body would otherwise be refused.
+/// Those moves repeat this share of the body or one block at most, or half of the body if that would otherwise be refused.
 const REPEATED_BYTES_DIVISOR: u64 = 10;
-/// The delay before a node that the upload has left is asked again.
+/// The delay between two queries, and before a node that the upload has left is asked again.
 const RETRY_BACKOFF: Backoff =
     Backoff::new(OFFSET_QUERY_INTERVAL, STALL_TIMEOUT.saturating_mul(16));
 
@@ -71,8 +71,8 @@ pub struct ResumableUpload {
     current: usize,
     /// `None` until the first call, and after an error of the node.
     watchdog: Option<Watchdog>,
-    /// When the next node is asked, if the watchdog has fired by then.
-    next_query_at: Option<Instant>,
+    /// The latest query for which the watchdog has fired, unless that has failed.
+    queried_at: Option<Instant>,
     /// The moves away from slow paths, and the bytes that they have made the bank repeat.
     slow_path_count: u32,
     repeated_bytes: u64,
@@ -113,7 +113,7 @@ impl ResumableUpload {
             targets: Vec::new(),
             current: 0,
             watchdog: None,
-            next_query_at: None,
+            queried_at: None,
             slow_path_count: 0,
             repeated_bytes: 0,
         };
@@ -166,7 +166,13 @@ impl ResumableUpload {
             match self.may_have_more(it) {
                 _ if it.query.is_some() || !self.is_candidate(it, health) => None,
                 true => Some(retry_at),
-                false => Some(retry_at.max(self.next_query_at.unwrap_or(now))),
+                false => {
+                    // So many silent nodes mean an overload or an outage, and each query costs a handshake.
+                    let doubling_count = silent_count.saturating_sub(FALLBACK_INDEX) as u32;
+                    let delay = RETRY_BACKOFF
+                        .compute_delay(doubling_count * u32::from(it.node != coordinator));
+                    Some(retry_at.max(self.queried_at.map_or(now, |time| time + delay)))
+                }
             }
         };
         let is_due = |it: &Target| get_query_time(it).is_some_and(|time| time <= now);
@@ -181,7 +187,7 @@ impl ResumableUpload {
             && !self.targets.iter().any(is_untried)
             && self.targets.iter().any(|it| it.failure.is_some())
         {
-            match stalls_at.max(self.next_query_at.unwrap_or(stalls_at)) + STALL_TIMEOUT {
+            match stalls_at.max(self.queried_at.unwrap_or(stalls_at)) + 2 * STALL_TIMEOUT {
                 time if time <= now => return UploadStep::Fail,
                 time => times.push(time),
             }
@@ -206,7 +212,8 @@ impl ResumableUpload {
                         let repeated_bytes = self.repeated_bytes + self.count_lost_bytes(target);
                         (!target.is_fallback && !target.is_slow)
                             && self.slow_path_count < MAX_SLOW_PATH_COUNT
-                            && (misses_limit || repeated_bytes <= budget)
+                            && repeated_bytes
+                                <= budget.max(self.body_length / 2 * u64::from(misses_limit))
                     }
                 }
     }
@@ -272,7 +279,7 @@ impl ResumableUpload {
             self.slow_path_count,
             now,
         ));
-        (self.current, self.next_query_at) = (index, None);
+        (self.current, self.queried_at) = (index, None);
         self.targets[index].is_silent = false;
         let target = &mut self.targets[index];
         (target.query, target.failure, target.is_slow) = (None, None, false);
@@ -282,7 +289,7 @@ impl ResumableUpload {
 
     fn start_query(&mut self, index: usize, now: Instant) -> UploadStep {
         if !self.may_have_more(&self.targets[index]) {
-            self.next_query_at = Some(now + OFFSET_QUERY_INTERVAL);
+            self.queried_at = Some(now);
             for target in &mut self.targets {
                 target.is_silent |= matches!(target.query, Some(Query::Sent(_)));
             }
@@ -316,6 +323,18 @@ impl ResumableUpload {
         }
     }
 
+    /// Records that the called node is busy, and may be silent for `duration`. It says so itself, or `node` answers a query so.
+    pub fn record_wait(&mut self, node: Principal, duration: Duration, now: Instant) {
+        (self.watchdog.iter_mut())
+            .for_each(|it| it.record_wait(duration.min(MAX_STATUS_INTERVAL), now));
+        if self.get_callee() != Some(node)
+            && let Some(target) = self.find_target(node)
+        {
+            target.query = None;
+            target.delay_retry(now);
+        }
+    }
+
     /// Records that `node` has answered a query with `held_bytes`.
     pub fn record_offset(&mut self, node: Principal, held_bytes: u64, now: Instant) {
         let held_bytes = held_bytes.min(self.body_length) * u64::from(!self.has_small_body());
@@ -335,7 +354,7 @@ impl ResumableUpload {
         } else if (self.find_target(node))
             .is_some_and(|it| !std::mem::replace(&mut it.is_silent, true))
         {
-            self.next_query_at = None;
+            self.queried_at = None;
         }
     }
 
@@ -351,7 +370,7 @@ impl ResumableUpload {
         (target.query, target.is_silent) = (None, false);
         target.held_bytes.get_or_insert(0);
         target.delay_retry(now);
-        self.next_query_at.take_if(|_| is_first);
+        self.queried_at.take_if(|_| is_first);
     }
 
     /// Returns the node whose call should keep running.
@@ -369,9 +388,9 @@ impl ResumableUpload {
         (self.targets.iter()).any(|it| it.node == node && matches!(it.query, Some(Query::Sent(_))))
     }
 
-    /// Returns the time without a status after which the call has stalled.
-    pub fn get_stall_timeout(&self, now: Instant) -> Duration {
-        (self.watchdog.as_ref()).map_or(STALL_TIMEOUT, |it| it.get_timeout(now))
+    /// Returns when the call stalls, unless a status arrives.
+    pub fn get_stall_time(&self) -> Option<Instant> {
+        self.watchdog.as_ref().map(Watchdog::get_stall_time)
     }
 
     /// Returns whether the call must start at the first byte. A node confirms a mismatch only in bytes of one call.

@@ -99,7 +99,7 @@ impl Watchdog {
         self.stalls_at
     }
 
-    pub fn get_timeout(&self, now: Instant) -> Duration {
+    fn get_timeout(&self, now: Instant) -> Duration {
         self.timeout.get_timeout(now)
     }
 
@@ -110,6 +110,13 @@ impl Watchdog {
         }
     }
 
+    /// Records that the call waits in its node's queue, and gets no status for `duration`.
+    pub fn record_wait(&mut self, duration: Duration, now: Instant) {
+        self.record_status(None, None, now);
+        self.stalls_at += duration;
+        self.latest = Some((now + duration, None));
+    }
+
     pub fn record_status(
         &mut self,
         held_bytes: Option<HeldBytes>,
@@ -117,7 +124,7 @@ impl Watchdog {
         now: Instant,
     ) {
         let previous = self.latest.replace((now, held_bytes.map(|it| it.received)));
-        let elapsed = previous.map_or(Duration::ZERO, |it| now - it.0);
+        let elapsed = previous.map_or(Duration::ZERO, |it| now.saturating_duration_since(it.0));
         // An outage stops the statuses too, and is no evidence of a slow path.
         let is_continuous = now < self.stalls_at;
         if !is_continuous {

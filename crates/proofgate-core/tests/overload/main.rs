@@ -3,6 +3,7 @@
 //! The decisions are the product's: placement, the calls of banks and of holders, the detection of slow nodes, folds
 //! and the wait for bodies. What moves bytes and messages is simulated. journal/flow-control.md lists what is left out.
 
+mod admission;
 mod banks;
 mod detector;
 mod folds;

@@ -200,6 +200,13 @@ impl World {
         }
     }
 
+    fn get_verifier_delay(&self, node: Principal) -> Duration {
+        let registry = &self.cluster.state.registry;
+        let local = (self.nodes.iter()).filter(|(it, _)| registry.count_sites([node, **it]) == 1);
+        let idle_at = local.map(|(_, it)| it.verifier_idle_at).max();
+        idle_at.unwrap_or_default().saturating_sub(self.now)
+    }
+
     /// Measures the load of `node`, adjusts its limit, and repeats that.
     pub fn control_admission(&mut self, node: Principal) {
         let registry = &self.cluster.state.registry;
@@ -217,6 +224,8 @@ impl World {
             copy_delay: self.nodes[&node]
                 .partners
                 .get_current_lag(self.get_instant()),
+            verifier_delay: self.get_verifier_delay(node),
+            commit_time: Duration::ZERO,
         };
         self.schedule(round_trip, move |world| {
             if world.transfers.values().any(|it| it.node == node) {

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use proofgate_transport::Router;
 use tokio::{
-    sync::{RwLock, RwLockReadGuard},
+    sync::{RwLock, RwLockReadGuard, Semaphore, SemaphorePermit},
     time::Instant,
 };
 
@@ -14,8 +14,11 @@ use crate::{
     scheduling_probe::{BankRuntimeProbes, OVERLOAD_WINDOW},
 };
 
-#[derive(Default)]
+/// Further headers wait for their turn, so a burst does not put seconds of entries before the batches and the ticks.
+const MAX_PROPOSED_HEADER_COUNT: usize = 256;
+
 pub(super) struct HeaderQueue {
+    turns: Semaphore,
     /// Held shared by each header, so that taking it exclusively flushes them all.
     in_flight: RwLock<()>,
     last_slow_header: RecentEvent,
@@ -27,6 +30,18 @@ pub(super) struct QueuedHeader<'a> {
     queue: &'a HeaderQueue,
     started_at: Instant,
     _in_flight: RwLockReadGuard<'a, ()>,
+    _turn: SemaphorePermit<'a>,
+}
+
+impl Default for HeaderQueue {
+    fn default() -> Self {
+        Self {
+            turns: Semaphore::new(MAX_PROPOSED_HEADER_COUNT),
+            in_flight: RwLock::default(),
+            last_slow_header: RecentEvent::default(),
+            probes: BankRuntimeProbes::default(),
+        }
+    }
 }
 
 impl HeaderQueue {
@@ -35,6 +50,7 @@ impl HeaderQueue {
             queue: self,
             _in_flight: self.in_flight.read().await,
             started_at: Instant::now(),
+            _turn: self.turns.acquire().await.expect("it is never closed"),
         }
     }
 

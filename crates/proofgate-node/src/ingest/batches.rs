@@ -1,13 +1,16 @@
 //! Takes the bodies that banks have uploaded to this node into the log, in batches with their evidence.
 
-use std::sync::{Arc, Weak};
+use std::{
+    sync::{Arc, Weak},
+    time::Instant,
+};
 
 use parking_lot::Mutex;
 use proofgate_core::{
     BankSigned, Header, LatestRounds, RoundId, SubmissionId,
     decision::{Agreement, Evidence, StoredBody, SubmissionBatch},
     state::{BodyReport, Command},
-    timeouts::{BATCH_INTERVAL, MAX_BATCH_SUBMISSIONS},
+    timeouts::{BATCH_INTERVAL, MAX_BATCH_SUBMISSIONS, SteadyDelay},
 };
 use proofgate_dataplane::body::RoundBodies;
 use proofgate_transport::Status;
@@ -29,6 +32,8 @@ type ReadyBody = (StoredBody, Option<WaitingHeader>);
 pub(super) struct Batches {
     rounds: Mutex<LatestRounds<Arc<RoundBatches>>>,
     runtime: Handle,
+    /// An election delays no two commits in turn, and so does not count.
+    pub commit_time: Mutex<SteadyDelay>,
 }
 
 impl Default for Batches {
@@ -36,6 +41,7 @@ impl Default for Batches {
         Self {
             rounds: Mutex::default(),
             runtime: Handle::current(),
+            commit_time: Mutex::default(),
         }
     }
 }
@@ -169,9 +175,11 @@ impl Ingest {
         _ = has_decisions && failpoint::trigger("claims_checked");
         let commands = headers.iter().flatten().map(WaitingHeader::to_command);
         let commands = commands.chain(batches.into_iter().map(Command::Batch));
+        let start = Instant::now();
         let log_index = self
             .propose_persistently(round.task, commands.collect())
             .await?;
+        (self.batches.commit_time.lock()).record_operation(start, Instant::now());
         trace_stage("decided", round, banks());
         _ = has_decisions && failpoint::trigger("decisions_logged");
         Ok(log_index)

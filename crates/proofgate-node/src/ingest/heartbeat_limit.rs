@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use proofgate_core::BankId;
 
 /// An upload and a poll take at most 120 bytes together, which leaves 88 KB for the other fields.
-const MAX_ENTRY_COUNT: usize = 8_000;
+pub(super) const MAX_ENTRY_COUNT: usize = 8_000;
 
 /// Keeps at most [`MAX_ENTRY_COUNT`] of `entries`. The first entry of each bank precedes the second of any.
 pub(super) fn limit_entries<T>(mut entries: Vec<T>, get_bank: impl Fn(&T) -> BankId) -> Vec<T> {

@@ -225,6 +225,7 @@ impl Ingest {
                 let polls = self.bank_polls.list_polls(&replica.applied.read());
                 limit_entries(polls, |poll| poll.submission.bank)
             }),
+            is_saturated: self.upload_queue.has_backlog(),
             is_backlogged: has_backlog
                 || self.upload_queue.has_backlog()
                 || self.store.is_memory_exhausted(),

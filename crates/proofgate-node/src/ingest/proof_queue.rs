@@ -49,6 +49,7 @@ struct Request {
     is_copy: bool,
     /// After this, a verdict would come too late, and would only add to the backlog.
     latest_start: Instant,
+    added_at: Instant,
     responder: oneshot::Sender<SiteVerdict>,
 }
 
@@ -127,6 +128,16 @@ impl ProofQueue {
         (!headers.is_empty()).then_some((bodies, headers))
     }
 
+    /// Returns for how long the oldest request that is still awaited has been in the queue.
+    pub fn get_delay(&self) -> Duration {
+        let state = self.state.lock();
+        let find_oldest = |queue: &RoundQueue| {
+            let oldest = queue.waiting.iter().find(|it| !it.1.responder.is_closed());
+            oldest.map(|it| it.1.added_at.elapsed())
+        };
+        (state.rounds.list_values().filter_map(find_oldest).max()).unwrap_or_default()
+    }
+
     /// Ends the requests of the rounds up to `last_ended`, and releases their bodies.
     pub fn forget_ended(&self, last_ended: RoundId) {
         self.state.lock().rounds.remove_ended(last_ended);
@@ -148,6 +159,7 @@ impl Ingest {
             header,
             is_copy,
             latest_start: Instant::now() + limit / 2,
+            added_at: Instant::now(),
             responder,
         };
         self.proofs.add_request(bodies, request, limit);

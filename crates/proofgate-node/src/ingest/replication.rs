@@ -183,7 +183,9 @@ impl UploadPlan for CopyPlan {
         let is_waiting = matches!(status, Ok(UploadStatus::InProgress { credit: None, .. }));
         self.transfer.set_copy_waiting(target.principal, is_waiting);
         let written_bytes = match status {
-            Ok(UploadStatus::InProgress { credit: None, .. }) => return false,
+            Ok(UploadStatus::InProgress { credit: None, .. } | UploadStatus::Queued { .. }) => {
+                return false;
+            }
             Ok(UploadStatus::InProgress {
                 credit: Some(credit),
                 ..

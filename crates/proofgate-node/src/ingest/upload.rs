@@ -7,13 +7,17 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Principal, PublicKey, Refusal, Role, SubmissionId,
     decision::StoredBody,
+    flow::MAX_STATUS_INTERVAL,
     state::{BodyReport, MAX_ATTEMPTS},
-    timeouts::NODE_DOWN_TIMEOUT,
+    timeouts::{NODE_DOWN_TIMEOUT, STALL_TIMEOUT},
 };
 use proofgate_dataplane::body::{Origin, ReceiveError, Received, Receiver, RoundBodies, Transfer};
 use proofgate_proto::upload::{Credit, EAGER_BYTES, STATUS_INTERVAL, Upload, UploadStatus};
 use proofgate_transport::{ChunkReader, Peer, RequestPermit, Status};
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout},
+};
 
 use super::{
     Ingest,
@@ -34,6 +38,8 @@ struct OpenUpload {
     transfer: Arc<Transfer>,
     /// The start of the wait for this node. It is `None` during the waits for the header and for the bytes.
     waiting_since: Mutex<Option<Instant>>,
+    /// Whether it waits for its admission. The queue then sends its statuses.
+    is_queued: watch::Sender<bool>,
 }
 
 pub(super) async fn handle_upload(
@@ -42,6 +48,18 @@ pub(super) async fn handle_upload(
     upload: Upload,
     mut chunks: ChunkReader,
 ) -> Result<UploadStatus, Status> {
+    // A busy node is not a dead one, and a move would add to the overload.
+    if upload.is_query
+        && ingest
+            .unreachable_nodes
+            .is_any_busy(&upload, &ingest.leader_connection)
+    {
+        let next_status_ms = STALL_TIMEOUT.as_millis() as u32;
+        return Ok(UploadStatus::Queued {
+            next_status_ms,
+            needs_polls: true,
+        });
+    }
     let open = OpenUpload::register(&ingest, peer, upload, &chunks)?;
     let receive = Box::pin(open.clone().receive_body(&mut chunks));
     let receive = match open.origin == Origin::Bank && !open.upload.is_query {
@@ -90,13 +108,13 @@ impl OpenUpload {
             origin,
             transfer: transfer.clone(),
         });
-        if is_from_bank {
+        if is_from_bank && !upload.is_query {
             ingest.last_bytes.add_upload(header.get_round_id(), id);
         }
         if upload.length > EAGER_BYTES as u64 {
             ingest.leader_connection.end_quiet_interval();
-            ingest.upload_queue.start_measuring();
         }
+        ingest.upload_queue.start_measuring();
         Ok(Arc::new(Self {
             ingest: ingest.clone(),
             key,
@@ -106,6 +124,7 @@ impl OpenUpload {
             bank_key,
             transfer,
             waiting_since: Mutex::default(),
+            is_queued: watch::Sender::default(),
         }))
     }
 
@@ -113,8 +132,19 @@ impl OpenUpload {
     async fn send_statuses(&self) -> Status {
         let (ingest, round) = (&self.ingest, self.upload.header.statement.get_round_id());
         let mut is_left_out = ingest.leader_connection.subscribe_to_left_out();
+        let mut is_queued = self.is_queued.subscribe();
         loop {
-            _ = timeout(STATUS_INTERVAL, is_left_out.changed()).await;
+            // A queued upload costs nearly nothing, however many there are.
+            let interval = if *is_queued.borrow_and_update() {
+                MAX_STATUS_INTERVAL
+            } else {
+                STATUS_INTERVAL
+            };
+            tokio::select! {
+                biased;
+                _ = is_queued.changed() => continue,
+                _ = timeout(interval, is_left_out.changed()) => {}
+            }
             ingest.leader_connection.end_quiet_interval();
             let view = &ingest.leader_connection.get_state().view;
             if view.has_ended(round) {
@@ -123,7 +153,7 @@ impl OpenUpload {
             if let Err(status) = self.check_left_out() {
                 return status;
             }
-            if !self.is_stuck() {
+            if !self.is_stuck() && !*is_queued.borrow() {
                 self.transfer.send_status();
             }
         }
@@ -165,6 +195,20 @@ impl OpenUpload {
         let bodies = ingest
             .open_round(self.upload.header.statement.get_round_id())
             .await?;
+        if self.origin == Origin::Bank && !self.upload.is_query && !bodies.contains(self.id) {
+            let request = (
+                self.key,
+                bodies.count_entries(self.id.bank) > 0,
+                bodies.get_body_length(),
+            );
+            let statuses = chunks.get_interim_sender();
+            let mut grant = pin!(ingest.upload_queue.wait_for_grant(request, &statuses));
+            if (&mut grant).now_or_never().is_none() {
+                self.is_queued.send_replace(true);
+                grant.await;
+                self.is_queued.send_replace(false);
+            }
+        }
         let length_check =
             Refusal::check_length("body", bodies.get_body_length(), self.upload.length);
         // A small body is in memory already, so it gains only by an early sync, which a coordinator allows.
@@ -189,7 +233,6 @@ impl OpenUpload {
             let partners = Vec::new();
             return Ok(UploadStatus::InProgress { credit, partners });
         }
-        let resumes = bodies.count_entries(self.id.bank) > 0;
         if !is_logged && !bodies.try_add_entry(self.id, MAX_ATTEMPTS as usize) {
             header_logged.clone().await?;
         }
@@ -200,10 +243,6 @@ impl OpenUpload {
             return Err(Status::deadline_exceeded(
                 proofgate_dataplane::body::SLOW_SENDER_MESSAGE,
             ));
-        }
-        if self.origin == Origin::Bank && !is_small && !bodies.contains(self.id) {
-            let (queue, length) = (&ingest.upload_queue, bodies.get_body_length());
-            queue.wait_for_grant(self.key, resumes, length).await;
         }
         *self.waiting_since.lock() = Some(Instant::now());
         let receiver = Receiver::open(

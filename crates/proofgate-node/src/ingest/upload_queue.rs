@@ -1,6 +1,6 @@
 //! Drives the node's [`Admission`]: it keeps uploads waiting for their grant, and measures the node's queues.
 
-use std::{collections::HashMap, convert::Infallible, sync::Arc};
+use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
 use futures::{FutureExt, future::select_ok};
 use parking_lot::Mutex;
@@ -8,12 +8,14 @@ use proofgate_core::{
     flow::{ADMISSION_INTERVAL, Admission, NodeLoad},
     timeouts::{STALL_ALARM_TIMEOUT, STALL_TIMEOUT},
 };
+use proofgate_proto::upload::{Upload, UploadStatus};
+use proofgate_transport::InterimSender;
 use tokio::{
     sync::{Notify, oneshot},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep_until, timeout},
 };
 
-use super::Ingest;
+use super::{Ingest, heartbeat_limit::MAX_ENTRY_COUNT};
 use crate::rpc::GetCommitteeChanges;
 
 #[derive(Default)]
@@ -30,14 +32,26 @@ struct State {
 }
 
 impl UploadQueue {
-    /// Waits until the upload with `key` may send its body. The grant lasts until [`Self::remove_upload`].
-    pub async fn wait_for_grant(&self, key: u64, resumes: bool, body_length: usize) {
-        let (responder, grant) = oneshot::channel();
+    /// Waits until the upload with `key` may start, and tells its bank so. The grant lasts until [`Self::remove_upload`].
+    pub async fn wait_for_grant(
+        &self,
+        (key, resumes, body_length): (u64, bool, usize),
+        statuses: &InterimSender<Upload>,
+    ) {
+        let ((responder, mut grant), start) = (oneshot::channel(), Instant::now());
         self.update_state(|state| {
             state.responders.insert(key, responder);
             state.admission.add_upload(key, resumes, body_length);
         });
-        _ = grant.await;
+        let mut interval = Duration::ZERO;
+        while grant.try_recv().is_err() && timeout(interval, &mut grant).await.is_err() {
+            let admission = &self.state.lock().admission;
+            interval = admission.compute_status_interval(start.elapsed());
+            statuses.send_response(&UploadStatus::Queued {
+                next_status_ms: interval.as_millis() as u32,
+                needs_polls: admission.count_waiting() > MAX_ENTRY_COUNT / 2,
+            });
+        }
     }
 
     pub fn remove_upload(&self, key: u64) {
@@ -77,14 +91,20 @@ impl Ingest {
             while self.transfers.count_open() > 0 {
                 let start = Instant::now();
                 let load = self.measure_load().await;
-                queue.update_state(|it| it.admission.adjust_limit(load));
+                // Without a leader nothing completes and nothing queues, so the limit would grow to admit every bank at once.
+                let has_leader = self.leader_connection.get_state().is_fresh();
+                queue.update_state(|state| {
+                    if has_leader {
+                        state.admission.adjust_limit(load)
+                    }
+                });
                 let backlog = queue.state.lock().admission.get_backlog();
                 tracing::debug!(?load, ?backlog, "measured the load");
                 match backlog {
                     Some(_) if reported_at.elapsed() < STALL_ALARM_TIMEOUT => {}
                     Some((bottleneck, waiting_count)) => {
                         let message = format!(
-                            "{waiting_count} uploads wait for this node's {bottleneck}, which is saturated at {} MB/s of bodies",
+                            "{waiting_count} uploads wait for a saturated resource, the {bottleneck} of this node, at {} MB/s of bodies",
                             self.store.get_write_rate() / 1_000_000
                         );
                         self.node.monitor.raise_alarm("ingest_saturated", message);
@@ -112,6 +132,8 @@ impl Ingest {
             round_trip: start.elapsed(),
             write_time: self.store.take_write_time(),
             copy_delay: (self.partners.state.lock()).get_current_lag(Instant::now().into()),
+            verifier_delay: self.proofs.get_delay(),
+            commit_time: self.batches.commit_time.lock().get_delay(),
         }
     }
 }

@@ -7,7 +7,10 @@ use std::{
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use proofgate_core::{SubmissionId, flow::UploadTurns};
+use proofgate_core::{
+    SubmissionId,
+    flow::{MAX_STATUS_INTERVAL, UploadTurns},
+};
 use proofgate_dataplane::body::Transfer;
 use proofgate_proto::upload::{STATUS_INTERVAL, Upload};
 use proofgate_transport::Status;
@@ -73,7 +76,14 @@ impl TurnTable {
                 if ends || waiters.contains(&upload.sender_id) {
                     return Err(Status::aborted("a newer upload of this body took over"));
                 }
-                _ = timeout(STATUS_INTERVAL, body.new_waiter.notified()).await;
+                // A body that waits for its admission has no progress to watch.
+                let is_watched = !waiters.is_empty() || transfer.count_received_bytes() > 0;
+                let interval = if is_watched {
+                    STATUS_INTERVAL
+                } else {
+                    MAX_STATUS_INTERVAL
+                };
+                _ = timeout(interval, body.new_waiter.notified()).await;
             }
             Ok(())
         };

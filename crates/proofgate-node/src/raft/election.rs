@@ -6,7 +6,7 @@
 //! Raft's transfer of leadership needs the successor to receive the leader's whole log, which a full link prevents.
 //! A leader that resigns therefore asks its followers to treat it as dead. The request is a transfer to itself.
 
-use std::{convert::Infallible, ops::Range, sync::Arc};
+use std::{convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use openraft::{
@@ -15,7 +15,10 @@ use openraft::{
     network::{RPCOption, RaftNetworkV2},
     raft::{TransferLeaderRequest, VoteResponse},
 };
-use proofgate_core::{CoordinatorId, timeouts::ElectionTimer};
+use proofgate_core::{
+    CoordinatorId,
+    timeouts::{ElectionTimer, QUIET_POLL_INTERVAL},
+};
 use proofgate_transport::Status;
 use tokio::time::{sleep, timeout};
 
@@ -32,6 +35,17 @@ impl Replica {
         tokio::select! {
             never = self.record_vote_writes() => never,
             never = self.start_elections() => never,
+            never = self.connect_to_members() => never,
+        }
+    }
+
+    /// Keeps the connections for votes open. In a burst, a new one would wait behind the handshakes of all banks.
+    async fn connect_to_members(&self) -> Infallible {
+        loop {
+            for (_, owner) in self.get_membership().nodes() {
+                (self.network.control_client).renew_connection(&owner.to_endpoint(), Duration::MAX);
+            }
+            sleep(QUIET_POLL_INTERVAL).await;
         }
     }
 

@@ -221,6 +221,7 @@ mod tests {
             },
             incarnation: 0,
             upload_count: 0,
+            is_busy: false,
             write_rate: 0,
             silent_ms: 0,
             capabilities: Default::default(),

@@ -14,6 +14,8 @@ enum Response {
     /// It answers queries, and no call.
     Stuck,
     Silent,
+    /// It answers a query with a wait, since the called node is only busy.
+    Defer,
     Error(UploadFailure),
 }
 
@@ -87,9 +89,14 @@ fn run_upload(is_resumed: bool, script: impl Fn(u64, &mut [Node; 6])) -> Trace {
                 _ if !is_callee && !upload.is_queried(principal) => {}
                 Response::Error(failure) => upload.record_failure(principal, failure, now),
                 Response::Silent => {}
+                Response::Defer => upload.record_wait(principal, STALL_TIMEOUT, now),
                 _ if !is_callee => upload.record_offset(principal, node.held_bytes, now),
                 Response::Stuck => {}
-                Response::Wait => upload.record_status(None, &[], Some(terms), now),
+                Response::Wait if now < status_at => {}
+                Response::Wait => {
+                    upload.record_wait(principal, MAX_STATUS_INTERVAL, now);
+                    status_at = now + MAX_STATUS_INTERVAL;
+                }
                 Response::Normal => {
                     let received = BODY_BYTES.min(node.held_bytes + node.rate / 100);
                     let written = received - received % BLOCK_BYTES as u64;
@@ -141,6 +148,26 @@ fn waiting_upload_contacts_no_other_node() {
         set_response(nodes, time_ms < 40_000, Response::Wait);
     });
     assert_eq!((&trace.calls[..], trace.queries.len()), (&[(0, 0)][..], 0));
+    assert_repeats_at_most(&trace, 0);
+}
+
+#[test]
+fn queries_become_rarer_while_no_node_answers() {
+    let trace = run_upload(false, |_, nodes| {
+        set_response(nodes, true, Response::Silent)
+    });
+    let times_ms = Vec::from_iter(trace.queries.iter().map(|it| it.1));
+    assert_eq!(times_ms, [1_000, 1_750, 3_250, 6_250, 12_250]);
+}
+
+#[test]
+fn upload_stays_at_a_silent_node_that_others_know_to_be_busy() {
+    let trace = run_upload(false, |time_ms, nodes| {
+        set_response(&mut nodes[..1], time_ms < 30_000, Response::Silent);
+        set_response(&mut nodes[1..], true, Response::Defer);
+    });
+    assert_eq!(trace.calls, [(0, 0)]);
+    assert!(trace.queries.len() <= 15, "{trace:?}");
     assert_repeats_at_most(&trace, 0);
 }
 
@@ -241,9 +268,9 @@ fn slow_link_of_the_bank_repeats_little_and_never_moves_to_a_coordinator() {
             nodes.iter_mut().for_each(|it| it.rate = rate)
         });
         assert!(trace.calls.len() <= 4 && trace.list_callees().iter().all(|&it| it < 4));
-        // The upload limit needs 125,000 bytes per second. A bank far below that has nothing to lose.
+        // The upload limit needs 125,000 bytes per second. A bank below that has little to lose.
         let max_bytes = if rate < 125_000 {
-            BODY_BYTES as usize / 3
+            BODY_BYTES as usize / 2
         } else {
             BLOCK_BYTES
         };

@@ -181,6 +181,7 @@ impl Leader {
                         endpoint,
                         incarnation: heartbeat.incarnation,
                         upload_count: load.upload_count,
+                        is_busy: heartbeat.is_overloaded || load.is_saturated,
                         write_rate: load.write_rate,
                         silent_ms,
                         capabilities: assessment.nodes[&node],

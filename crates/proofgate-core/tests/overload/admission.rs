@@ -1,0 +1,57 @@
+//! The admission of small bodies, which the simulated machines do not model.
+
+use std::time::{Duration, Instant};
+
+use proofgate_core::flow::*;
+
+fn queue_uploads(upload_count: u64, body_length: usize) -> Admission {
+    let mut admission = Admission::default();
+    (0..upload_count).for_each(|key| admission.add_upload(key, false, body_length));
+    admission
+}
+
+#[test]
+fn small_bodies_wait_for_slow_verifiers_or_coordinators_which_the_backlog_names() {
+    let (idle, delay) = (NodeLoad::default(), Duration::from_secs(1));
+    let loads = [
+        (
+            NodeLoad {
+                verifier_delay: delay,
+                ..idle
+            },
+            Bottleneck::Verifiers,
+        ),
+        (
+            NodeLoad {
+                commit_time: delay,
+                ..idle
+            },
+            Bottleneck::Coordinators,
+        ),
+    ];
+    for (load, expected) in loads {
+        let (mut admission, now) = (queue_uploads(1_000, EAGER_BYTES), Instant::now());
+        assert_eq!(admission.grant_uploads(now), Vec::from_iter(0..128));
+        admission.adjust_limit(idle);
+        assert_eq!(admission.grant_uploads(now).len(), 128);
+        admission.adjust_limit(load);
+        (0..256).for_each(|key| admission.remove_upload(key));
+        assert_eq!(admission.grant_uploads(now).len(), 192);
+        assert_eq!(admission.get_backlog(), Some((expected, 552)));
+    }
+}
+
+#[test]
+fn statuses_are_rare_only_after_a_long_wait_in_a_long_queue() {
+    for (upload_count, waited_ms, expected_ms) in [
+        (100, 60_000, 250),
+        (10_000, 0, 250),
+        (10_000, 1_000, 1_000),
+        (1_000, 60_000, 2_000),
+        (10_000, 60_000, 4_000),
+    ] {
+        let admission = queue_uploads(upload_count, EAGER_BYTES);
+        let interval = admission.compute_status_interval(Duration::from_millis(waited_ms));
+        assert_eq!(interval.as_millis(), expected_ms);
+    }
+}
