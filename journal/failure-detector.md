@@ -27,6 +27,7 @@ every upload was admitted and the copies were 22 s behind. The simulation then r
 **A regression on thin links**, which the sweeps missed and `thin_links.toml` found: all eight honest banks were refused. A test in progress counted with the delay that it had so far. So the first tests to be late stood out against those that had just begun,
 each ejection changed the ring and began new tests, and the banks sent six times their bodies. A test in progress is now only a lower bound, reported once the node has one that has ended, and a test that is cut short is extrapolated. In the simulation, the bytes sent on
 6 Mbit/s fell from 1.5 to 2.2 bodies to 1.1 to 1.4. Nodes were then still ejected as unreadable, because the first fold was overdue. With the median transfer delay in its hedge, no body reaches a coordinator, and the turnaround fell from 55 to 77 s to 42 to 52 s.
+On real processes the ejections returned 42 s after the deadline, probably because the tests expired at an idle node first, which lowered the median. They now expire together, and the next run had no such ejection.
 
 **Wrong guesses.**
 
@@ -52,3 +53,19 @@ and is the experiment: a successor that answers late as well stays for 60 s. An 
 
 ## Measurements
 
+Development builds on four cores that also ran other work, with default settings. Each figure is one run, so only large differences count. The later runs also have bodies in memory and the pipelined folds, whose gains were not separated from these.
+
+| Workload | Turnaround, s | Result |
+|---|--:|---|
+| One of three sites on 8 Mbit/s, 12 banks, 4,000,000 parameters; that site dead | 1.9; 0.8 | Within 2 s |
+| `slow_nodes/follower_site.toml` with 24 banks; its dead twin | 2.9; 0.7 | 2.2 s more, of which 1.6 s follow the publication |
+| A follower that pauses for 0.4 s in every 1.5 s, 300 banks | 1.9, 3.0 | Most of it is the extension of the deadline. Before the fixes for thin links |
+| `site_lost_and_slow_disk.toml` | 59, 55 | No violation, and no gain: every commit takes 4 s. Before the same fixes |
+| `simulate --random 21`, with bodies on disk; in memory | 80, 50; 17, 13 | The first had an election of 29 s, and exceeded the limit on stalls. The second passes |
+| `thin_links.toml`: the first detector; ended tests only; tests that expire together | Aborted; 231; 135 | The last has every bank, one leader and 1.8 times the bodies' bytes, but a stall of 62 s against a limit of 46 s |
+
+## What is left
+
+- On thin links, banks still leave paths that are as slow as all others, and a coordinator can get a body. The fold and the audit then take 45 s and 26 s. Nothing gives Raft or folds priority over bulk bytes on a link.
+- A slow site's share of the delivery is the likely cause of the 1.6 s above. That was not traced.
+- The detector did not shorten the source: the table of causes and the rules for tests take as much as the flags did.

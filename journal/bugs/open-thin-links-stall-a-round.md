@@ -33,6 +33,8 @@ Times from the deadline to the certificate, for eight banks, four coordinators a
 
 ## Open
 
+With the [one failure detector](../failure-detector.md#measurements), one run of `workloads/thin_links.toml` had one leader and every bank, and ended 135 s after its deadline. Its longest stall, 62 s, exceeds the checker's limit of 46 s.
+
 Full links caused 9 to 12 elections per round at 6 Mbit/s. The lease now [follows the measured delays](../raft-timers.md), but a leader that measures as slow still resigns: once in a run of `workloads/thin_links.toml`. Each new leader had the submissions verified again, and started the fold again.
 
 That part is fixed: the evidence is in the log, and a new leader [continues the running folds](../pipelined-folds.md), which have no timeout any more. The three fixes of folds in the table above are gone with it. The runs at 6 and 10 Mbit/s
