@@ -67,5 +67,21 @@ Wrong guess: that framing was the gap. Wake-ups between threads cost as much, an
 
 ## 20,000,000 parameters
 
-`workloads/spilled_bodies.toml` gives each of three ingest nodes 1.75 GB of bodies in 8 s, 512 MiB for them, and a simulated disk of 125 MiB/s. In one run on four shared cores, all 60 banks were accepted, and each node stayed at its limit of 537 MB, spilled 475 to 579 MB and dropped 19 of its 40 bodies.
-The spills ran at about 30 MB/s, since each write waited for a core in the simulator.
+`workloads/spilled_bodies.toml` sends each of three ingest nodes 1.75 GB of bodies in 8 s, with simulated disks of 125 MiB/s. All processes shared four cores, which were the bottleneck, so the times are no service figures. Every bank was accepted. Each row is one run.
+
+| Memory for bodies | Peak, MB | Spilled per node, MB | Dropped, of 40 | Turnaround, s |
+|---|--:|--:|--:|--:|
+| Default | 1,700-1,790 | 0 | 0 | 16.1 |
+| 512 MiB | 537-540 | 475-579 | 19 | 13.8 |
+| 512 MiB, beside another cluster on the same cores | 538 | 843-929 | 11-16 | 36.7 |
+
+**Holding a round's bodies is not the limit; holding the unfolded ones can be.** At 3,000 banks, each of eight nodes gets 44 GB. Its disk needs 330 s for that and its memory takes 8 GB, so in a burst most folded bodies are dropped, and the round has no recount.
+That is the alternative design, which drops the bodies after the check, entered only when it is needed. Memory must then hold what arrives between an upload and its logged fold. A fold of 55 MB starts every 5.5 s, so that is about 11 s by estimate, and 8 GB allow 700 MB/s per node.
+
+In the third row the folds fell behind, needed bodies filled the memory, and uploads ran at the rate of the spills. That was **30 to 35 MB/s, a quarter of the disk**, probably because each write of one block waits for a core, three times in the simulator.
+Writing four blocks at once should raise it, and make a sync of the log wait 8 ms instead of 2. It was not tried, and no real disk was measured.
+
+## The real round
+
+With [checked folds](checked-folds.md) and the changes to [flow control](flow-control.md), `bad_day.toml` on eight machines had a turnaround of 4.3 and 6.0 s in the round that lost a site, in two runs at `ce87074b`. The store's gain was not measured alone there.
+Each of four coordinators synced 0.6 GB of folds per round, against about 40 GB in all before. `receipt_synced_bytes_total` counts those bytes.
