@@ -61,12 +61,12 @@ pub enum UploadStatus {
         /// The nodes to which it forwards the body. If it fails, the upload can resume there.
         partners: Vec<Endpoint>,
     },
-    /// The body is durable on the node and on its partners.
+    /// The body is stored on the node and on its partners.
     Stored {
         /// The index of the log entry from which the log says so.
         log_index: u64,
     },
-    /// The body is durable on the node.
+    /// The body is stored on the node.
     Copied {
         /// The node's statement of that. The sender logs it together with its own.
         report: Arc<Signed<BodyReports>>,

@@ -16,7 +16,7 @@ pub struct Holder {
 /// What an ingest role found.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum BodyReport {
-    /// The body matches its header and is durable on the node. It counts as stored once it has as many such
+    /// The body matches its header and is on the node. It counts as stored once it has as many such
     /// reports as a subset has members, from two sites at least.
     Stored,
     /// The bank itself sent bytes that do not match its header. The reports of two sites refuse the submission.
