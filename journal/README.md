@@ -121,3 +121,5 @@ their time; [docs/](../docs) has the current ones.
 | [year-of-rounds.md](year-of-rounds.md) | Why audits and snapshots no longer grow with the chain of certificates |
 | [promotion.md](promotion.md) | How a model is approved for production, and what a reader verifies |
 | [archive.md](archive.md) | How every round is kept, and restored under the same authority |
+| [bodies-in-memory.md](bodies-in-memory.md) | How bodies stay off the disk, and what an upload costs |
+| [small-body-overload.md](small-body-overload.md) | What thousands of small updates do to saturated cores |

@@ -54,3 +54,17 @@ together. Each range is of three runs. No archive of many or of published full-s
 | `audit salvage --archive` | 0.62 to 0.72 | 0.82 to 0.93 |
 
 `operator export` of the same cluster took 2.5 s, and `model get` of one such model 0.8 s, so the download is the limit.
+
+## An independent test
+
+A model followed the guides to promotions, the archive and renewals on a cluster of `ce87074b`, killed the archiver and a coordinator, and deleted or altered twelve objects. It saw no wrong model, lost data or leak. It did not try S3, approvals by two sites,
+or a restore under the same authority. These findings are open:
+
+| Severity | Finding |
+|---|---|
+| Medium | A run that writes a deleted certificate or order of an expired round again reports a gap, exits with 1, and advises a later `--since`. `verify-archive` and the next run pass. An operator who takes the advice stops verifying intact rounds |
+| Low | `--since` beyond the last round passes without auditing anything |
+| Low | `audit fetch --archive --proofs` fails under default settings without naming `retain_proofs` |
+| Low | A directory archive follows the umask, so its models are usually readable by every user of the machine |
+| Low | `ca renew` on the empty list of due certificates fails with "no BEGIN line" |
+| Low | One command of a reader did not install its renewal; 22 later ones did |

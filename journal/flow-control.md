@@ -83,12 +83,14 @@ The simulation models direct writes, and missed this. A partner's delay should c
 `simulate --random 14` (links of 2.5 Mbit/s) passed once and refused an honest bank once. Seed 21 (disks of 0.4 MiB/s) and `thin_links.toml` still exceed the checker's limit for a stall.
 In the simulation, 500 random seeds refused no live bank and sent at most 1.1 times the bodies; five had an election, and one put a copy on a coordinator.
 
+With `c320c301`, a release build on 32 idle cores, `overload.toml` took 26.5, 26.9 and 28.2 s, with all 600 banks accepted.
+
 ## What remains
 
-First the misses above, and `bad_day.toml` on real machines, which was not run. Then, in this order:
+The [failure detector](failure-detector.md), the [resumable upload](resumable-upload.md), [folds without timeouts](pipelined-folds.md) and [bodies in memory](bodies-in-memory.md) came after these measurements. Still missing:
 
-1. **One failure detector.** [Done](failure-detector.md), without capacities.
-2. **Folds fail on silence, not on duration.** The first two folds of an overload still time out, before the scheduler has a measured duration. `LEADER_CHANGE_TIMEOUT` in the ingest role should follow the measured commit.
-3. **One upload at a time.** [Done](resumable-upload.md).
-4. **Admission for small bodies, verifiers and coordinators' CPU.** [Built, and short of its target](small-body-overload.md).
-5. **The upload limit as a setting.** Done: `upload_limit`.
+1. **Finish before starting.** No link or CPU has priorities, and admission does not see the backlog of folds, which is [what delays receipts](bad-day-runs.md) on real machines.
+2. **Small bodies** are [admitted, but short of their target](small-body-overload.md).
+3. **Thin links** still exceed the checker's limit for a stall.
+4. **The evidence:** each resource at 1.25, 3 and 10 times its capacity on real processes, a full restart under 3,000 banks, 25,000 new seeds, 500 random rounds, and an independent record.
+5. **Less code.** The replacements were larger than what they replaced. The count of `Duration` constants fell from 236 to about 220.
