@@ -65,15 +65,16 @@ impl TurnTable {
         let keep_turn = async move {
             // A whole body is stored whatever its sender does, and later calls wait for that result.
             while transfer.count_received_bytes() < upload.length {
-                let waiters = body.list_waiters();
+                let (waiters, is_idle) = (body.list_waiters(), transfer.get_idle_ms() > 0);
                 let ends = turns.record_progress(
                     transfer.count_received_bytes(),
-                    transfer.get_idle_ms() > 0,
+                    is_idle,
                     !waiters.is_empty(),
                     Instant::now().into(),
                 );
-                // A sender calls again only after it has given up its connection.
-                if ends || waiters.contains(&upload.sender_id) {
+                // A sender calls again only after it has given up its connection. Until the node
+                // reads, the earlier call keeps the body's position in the queue.
+                if ends || (is_idle && waiters.contains(&upload.sender_id)) {
                     return Err(Status::aborted("a newer upload of this body took over"));
                 }
                 // A body that waits for its admission has no progress to watch.
