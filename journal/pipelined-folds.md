@@ -33,8 +33,9 @@ Development builds on four cores of a busy machine, one run each. The simulator 
 | 0.4's folds | 5.11 | 1.99 | 2.45 | 11 | 524, 1,124 |
 | Pipelined, with connections in advance (`d4dbf16f`) | 3.33 | 1.71 | 1.84 | 127 | 429, 453 |
 | A fold starts before its reports commit | 2.84 | 1.57 | 1.73 | | |
+| `244bb67c` | 2.76 | 1.54 | 1.63 | 128 | 431, 456 |
 
-The second row also has the resumable upload and faster masks, and the third the new failure detector. In the third run, a median receipt spent its 2.05 s as follows:
+The second row also has the resumable upload and faster masks, and the third the new failure detector, and the fourth bodies in memory. In the third run, a median receipt spent its 2.05 s as follows:
 
 | Stage | ms | `r` |
 |---|--:|--:|
@@ -54,8 +55,11 @@ has a larger share: 90 s allow 17 folds of 12 sums, or 7% for 3,000 banks. Two o
 |---|--:|--:|--:|
 | 0.4's folds | 153, 699 | 173 | 48.9 |
 | Pipelined, with no least interval (`4d29aa3d`) | 25, 120 | 1,392 | 60.4 |
+| With that interval (`244bb67c`), two runs on a busier machine | 49, 2,373; 53, 1,825 | 844; 884 | 74.1; 73.2 |
+| 0.4's folds, right after the second of those | 185, 1,343 | 168 | 65.2 |
 
-A fold took 3 ms, so nearly every update had its own, with two log entries. The least interval of 25 ms followed from that.
+A fold took 3 ms, so nearly every update had its own, with two log entries. The least interval of 25 ms followed from that. The later runs were short of cores, and the banks' own CPU time was 1.5 times as
+long. Their tail is worse than 0.4's, and its cause was not traced; no fold in them took over 0.3 s. The target of 80 ms at 80 updates per second is not shown, and the service needs 12% to 24% more CPU for this small model.
 
 ## The real round
 
