@@ -35,7 +35,7 @@ The price: the scan branches on each outlier, so the time depends a little on th
 ## Syncs
 
 Between the proof and the first byte, the bank synced three files and two directories in turn: the round in which it sent the update, the update's digests, and the submission. Only the link that makes the submission visible must follow the others.
-The three files are now synced at once, so three syncs in sequence remain of five. `upload.json` and `upload.lock` are no longer written.
+The three files are now synced at once, so three syncs in sequence remain of five. The gain was not measured. `upload.json` and `upload.lock` are no longer written.
 
 ## Rejected: uploading the masked update during the proof
 

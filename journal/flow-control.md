@@ -80,7 +80,7 @@ The seven late banks sent their headers 0.7 to 1.5 s before the deadline, when 6
 The disks miss the target. The data was on a tmpfs, so writes were buffered and only syncs waited. A sync's delay is a sawtooth, and a node whose uploads wait for a partner's disk sees none of its own; both let the limit grow, and syncs reached 4 s. A node then stops its statuses after 750 ms, and waiting banks call others.
 The simulation models direct writes, and missed this. A partner's delay should count toward its senders' limits, and a disk that is only slow should not stop the statuses.
 
-`simulate --random 14` (links of 2.5 Mbit/s) passed once and refused an honest bank once. Seed 21 (disks of 0.4 MiB/s) and `thin_links.toml` still exceed the checker's limit for a stall.
+`simulate --random 14` (links of 2.5 Mbit/s) passed once and refused an honest bank once. With the [resumable upload](resumable-upload.md) it passed in one further run, so the refusal is still not diagnosed. Seed 21 (disks of 0.4 MiB/s) and `thin_links.toml` still exceed the checker's limit for a stall.
 In the simulation, 500 random seeds refused no live bank and sent at most 1.1 times the bodies; five had an election, and one put a copy on a coordinator.
 
 With `c320c301`, a release build on 32 idle cores, `overload.toml` took 26.5, 26.9 and 28.2 s, with all 600 banks accepted.

@@ -14,6 +14,9 @@ Each hid the next. Every row is one run on a machine that other work loaded too.
 | Before | A third of the service's CPU went to TLS handshakes |
 | Small bodies admitted; waiting banks stop polling; a busy node's banks are told to wait; longer pings and polls | No better. The admission queues stayed short, since few banks got a connection: 24,000 handshakes expired in 25 s. The defense against floods saw a full table without successes, and ended handshakes that were only waiting for the CPU |
 | Handshakes take turns; 256 headers at a time | The round had not ended 70 s after its deadline. The leader resigned as slow 3 s into the burst, and the votes needed new connections, which waited behind those of the banks. Without a leader every node answers with an error, so each bank tried all nodes |
+| The connections for votes stay open; 3,000 banks | Still no result 45 s after the deadline, at a load average of 97 on 32 cores. Nodes could not connect to each other, there was no leader for a while, and `unreachable_from_banks` was raised |
+
+So the collapse is **not fixed**. A milder overload and a restart under waiting banks were not measured.
 
 **Wrong guess.** That the work of the bodies was the overload, so that admitting them would end it. The reactions were: each timer of a bank ends in a handshake.
 
