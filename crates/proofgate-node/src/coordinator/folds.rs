@@ -248,15 +248,6 @@ impl FoldRunner {
             let own_delay =
                 (self.jobs.lock().iter().find(is_same)).map(|it| it.request.plan.hedge_delay);
             if let Some(checked) = checked {
-                // After a restart, a lying leader can show a fold that lacks updates with receipts. It must replace none.
-                if (self
-                    .signer
-                    .run_step(|signer, state| signer.check_batches(state)))
-                .is_err()
-                {
-                    sleep(RETRY_DELAY).await;
-                    continue;
-                }
                 let own = timeout(
                     own_delay.unwrap_or_default(),
                     self.files.wait_until_synced(checked),
@@ -269,6 +260,15 @@ impl FoldRunner {
                         sleep(RETRY_DELAY).await;
                         continue;
                     }
+                }
+                // After a restart, a lying leader can show a fold that lacks updates with receipts. It must replace none.
+                if (self
+                    .signer
+                    .run_step(|signer, state| signer.check_batches(state)))
+                .is_err()
+                {
+                    sleep(RETRY_DELAY).await;
+                    continue;
                 }
             }
             // A job that builds on an earlier fold has lost to this one, and may be reading many bodies from other sites.
