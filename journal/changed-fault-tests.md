@@ -241,3 +241,38 @@ Edits 1, 3, 5 and 6 were made as written, and edit 4 with the value 2,600 ms. Ed
 
 Two later changes have had no independent check. `the_floor_is_no_lower_than_the_links_allow` expects 0.16 s for its download instead of 0.17 s, since the floor now sends the coded step, 165 KB instead of 175 KB.
 `an_output_file_keeps_its_symbolic_links_and_its_mode` expects the new refusal of an open file that is not empty.
+
+## The changes from `c320c301` to `ef6e2142`
+
+A model that had written none of these changes read the diff of the fault, operations, simulation and overload tests and of `simulate.rs`, and ran nothing.
+
+| Test | Commit | What was lost | Smallest fix |
+|---|---|---|---|
+| `lost_bodies`: `only_the_bank_that_is_gone_*`, `banks_upload_again_in_a_round_of_release_0_3`, `round_of_release_0_3_is_aborted_*` | `2106478d` | **Loosened.** A wait for `NeedsBody` was added after 2 timeouts in 25 runs, whose cause is unproven. The tests no longer upload before the holders report their loss, which `ingest/admission.rs` admits on purpose (`has_restarted`) | Remove the wait. Retry until the upload succeeds or returns "does not need this body", and print other errors. The outcomes then show whether that answer was true |
+| `unknown_keys::every_rpc_denies_*` | `20541240` | **Loosened.** `ListTasks` is exempt for unknown banks and operators, and no Rust test names it with such a key. Its handler does deny them. `ed3b6d69` restored only the revoked bank | In `unpinned_keys_*`, send it as `operator-9`, `bank-99`, and `bank-1` with another key. Expect `PermissionDenied` |
+| `folds::holder_reports_its_hung_read_*`, now `coordinator_names_a_holder_*` | `d4dbf16f` | **Loosened.** The assertion on the reported hang has no successor. Despite its name, the test checks only that the read hung and that the round ends | Call `request_fold` with a finite hedge delay, and expect `Running` with the holder in `late_nodes` |
+| `folds::each_request_for_a_fold_cancels_*`, deleted | `d4dbf16f` | **Loosened in part.** The design removed the cancellation, but this test also bounded a coordinator's jobs. Nothing tests `MAX_JOB_COUNT` | Request 13 folds from a holder that never answers, and expect the first to fail |
+| `growth::audits_exports_and_a_rejoin_*` | `21c86378` | **Changed workload.** Two rounds now precede the first export. No export runs during the warm-up, when a bundle needs every certificate | Export after each of the four rounds |
+| `false_backlogs::only_the_leader_requests_a_fold_*` | `d4dbf16f` | **Doubtful.** "exceeds the 10 banks" became `NoMajority`, which a follower also returns before it has applied the round. One such reply passes | Run the control case of 10 bodies before the case of 11 |
+| `deployment::the_guide_deploys_*` | `05ee2deb` | **Doubtful.** The authority and the certificates of banks and admins now survive the disaster. That follows the new guide, but the design did not plan it. Old nodes' certificates stay valid | Keep the loss of the authority as a second case |
+| `overload::throughput_holds_on_overloaded_cpus`, `slow_site_costs_*` | `d4dbf16f` | **Doubtful.** Their limits are unchanged, but they stopped failing in the commit that rewrote the simulation's model of folds | Claim both fixes only as far as real processes show them |
+| `retention::tests`, the randomized test (a unit test) | `80566c2d` | **Loosened.** Its limit no longer counts inherited folds, which can now accumulate with each restart in a round | Also limit the total, by the number of restarts |
+
+Another 33 changed tests are as strict or stricter, as is the port of the deterministic simulation; changes that only add a field are not counted.
+
+Six tests are weaker because the design keeps bodies in memory. `verified_bodies_survive_a_power_loss_*` now has the banks send again. Five that need a sync or disk space now set `retain_proofs`: both `*_proof_syncs_hang_*`, `*_every_upload_target_hangs`, `coordinators_without_space_*` and `*_second_copy_cannot_be_synced`.
+No failpoint that the fault tests arm by a literal name has disappeared from the product.
+
+**`8711376f`** makes edits 1, 3, 5 and 6 as written. Edit 4 expects 2,600 ms, which was allowed only if `docs/closing.md` says that a node's failure excuses a long-silent bank; the commit does not change that file. Edit 2 remains undone, as recorded.
+**`25971930`** is as strict: the floor follows the step's 165 KB (not recomputed), and the changed output case gained a test of the refusal.
+
+**`80566c2d`** closes the four ways to lose or bypass the checked fold: a snapshot, a false `Fold`, a restart, and the deletion of a shared blob. The check of the signer's head in `follow_log` has no test, nor has the lock in `delete_superseded`.
+
+**Not read:** new tests in new files, `bank_networks.rs`, the scenario tests (so also `f8384b08`'s replacement of edit 3), other unit tests, the data plane's and the Python tests, the tests added by `80566c2d` in `scenarios/`, and the signer's `extend`, on which the fix for restarts relies.
+Unchanged fault tests were checked only for their failpoints' names and, in part, their use of body files.
+
+None of the fixes in the table has been made yet. Outside that reading, the author of `slow_link_of_the_bank_repeats_little_*` raised its limit from a third to half of the body after it had failed.
+
+The guard in `follow_log` first stood before the loading of the logged fold. `forked_log_gets_no_second_set_receipted_or_unmasked` then stalled without its alarm, and the guard was moved; the test is unchanged.
+
+The scripts that reproduce earlier bugs through raw gRPC were run as copies that send the header `proofgate-protocol`. In the copy of `slow_uploads_hold_memory`, a reservation has two blocks instead of three.
