@@ -67,8 +67,26 @@ A model reviewed `20541240` by reading. Fix the first two findings before any co
 | Low | `find_lagging_task` ignores a finished task whose last round is in progress | Use `has_ended` |
 | Low | `record_orders` skips signers that are not open, so a task's order record can lag behind a confirmed order | Start it from the default task's record if that is longer |
 
-The review did not cover the derivation of subset keys, the routing of log entries or the leader's loops. Then, in this order:
+The review did not cover the derivation of subset keys, the routing of log entries or the leader's loops.
 
-1. Tests of two tasks in the core and on real processes. The client's session, `operator task create`, `list` and `finish`, `--task`, and `iterate_rounds(task=...)`.
-2. Export, archive, salvage and restore. Each covers one task, and says nothing of the others.
-3. Early close, signed settings and files, the page and the metrics, and the measurement of five tasks.
+Then test several tasks in the deterministic simulation: isolation, snapshots, committee changes, evictions, and the replay of every public view. The rest is designed, and not built:
+
+1. **Client.** `Session::select_task(name)` returns a session with `consortium.to_task(id)`, `client.to_task`, the sibling directory `{principal}-{id:.16}` and a handle of the cluster's session.
+   The id comes from `ListTasks` of a majority, and is cached. `await_round` returns `Error::TaskFinished` once a majority confirms `is_task_finished`, which is unsigned.
+   Orders go through the cluster's session, wrapped with `Operation::to_task` (in `create_proposal` if they need approvals); wrap `RecordRefusal` too. `OperationRecord::new` should use `get_signed_operation`.
+   Resend guard: check the sibling stores again after `save_sent_round`, since two tasks can prepare at once.
+2. **Offline verification** (receipt, refusal, audit, promotion): derive the task's chain from the statement's `cluster_id`, and do not extend it with the cluster's changes beyond the inherited ones. An audit requires `CreateTask` in the chain. A promotion should sign its task's name.
+3. **CLI.** `--task` in `ClientOptions`, refused with cluster-wide commands. `task create` is CreateTask, Configure, Enroll, LoadModel, Resume: repeatable and proposable. `needs_model_file` and the printing of proposals must unwrap `ForTask`.
+4. **Export** writes DIR and DIR/tasks/NAME; verify-export reports tasks that operations.json names and the export lacks. Restore creates each task with a new id. Salvage reads `signer-record.ID`, `order-record.ID`, `CommandBatch::Task` and `data/tasks/ID`. Until then, each must refuse a chain with a `CreateTask`.
+5. **Early close.** A setting and a transition in `advance` (open, endorsed, nothing pending, every bank of the round's roster accepted), which each replica evaluates. `applied.rs` must wake `structure` for it, and the pacer must not delay the next round.
+6. **Attachments.** An operation `Attach { settings, files }` of at most 1 MiB; a bank reads it from the verified orders up to the announcement's head.
+7. **Page and metrics:** `?task=`, and a `task` label. **Python:** `Bank(config, task=)`, `iterate_rounds(task=)`, `Round.settings` and `files`, Flower's config. docs/tasks.md, an example, the measurement of five tasks.
+8. Check that the later changes of folds, bodies and detector are per task.
+
+**Queries** should be rounds without a model step in one task, and not one-round tasks: tasks are limited to 256, are never deleted, and each has its own signer record, subset keys and loops.
+
+Limits of the design:
+
+- The default task's orders and models, and the task names in grants, are visible to all members. So are the count, time and signer of other tasks' orders.
+- At most 256 tasks, finished ones included; none is deleted. No tasks in a cluster founded by 0.1. A bank cannot be removed from one task.
+- A second committee change is refused while an unfinished task lags. The leaver counts as down for that task's folds, and evicting another member then may stall it.
