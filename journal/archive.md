@@ -58,13 +58,13 @@ together. Each range is of three runs. No archive of many or of published full-s
 ## An independent test
 
 A model followed the guides to promotions, the archive and renewals on a cluster of `ce87074b`, killed the archiver and a coordinator, and deleted or altered twelve objects. It saw no wrong model, lost data or leak. It did not try S3, approvals by two sites,
-or a restore under the same authority. These findings are open:
+or a restore under the same authority. Its findings are fixed:
 
-| Severity | Finding |
+| Finding | Cause and fix |
 |---|---|
-| Medium | A run that writes a deleted certificate or order of an expired round again reports a gap, exits with 1, and advises a later `--since`. `verify-archive` and the next run pass. An operator who takes the advice stops verifying intact rounds |
-| Low | `--since` beyond the last round passes without auditing anything |
-| Low | `audit fetch --archive --proofs` fails under default settings without naming `retain_proofs` |
-| Low | A directory archive follows the umask, so its models are usually readable by every user of the machine |
-| Low | `ca renew` on the empty list of due certificates fails with "no BEGIN line" |
-| Low | One command of a reader did not install its renewal; 22 later ones did |
+| A run that wrote a deleted certificate or order of an expired round again reported a gap, and advised a later `--since` | The writer kept only the announcements that linked to the chains when it started, and the cluster no longer had the others. It now reads them again, once the cluster has completed the chains |
+| `--since` beyond the last round passed without auditing anything | It fails, and a follower raises its alarm |
+| `audit fetch --archive --proofs` did not name `retain_proofs` | It does |
+| A directory archive followed the umask, so every user could read its models | It is created with mode 700 |
+| `ca renew` failed on the empty list of due certificates | An empty file is an empty list, for `publish-certificates` too |
+| One of 23 commands of a reader did not install its renewal | The check ran in the background, and the exit cancelled it. A command now waits for it. Awaiting it inside the first call would have delayed a bank's header |

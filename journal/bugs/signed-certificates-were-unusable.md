@@ -4,4 +4,5 @@
 - **Cause:** rcgen keeps a name as a map, so an authority named `DC=example, DC=bank, CN=...`, as Active Directory names them, or one with two `OU`s, lost an attribute in the issuer field. Verifiers compare bytes. A name with a multi-valued attribute was refused as unparsable.
   Name constraints that exclude `proofgate.invalid` also gave certificates that nobody accepts.
 - **Fix:** The issuer field is the bytes of the authority's subject. Every certificate is then verified, as a peer would, before it is returned. Verification alone would only have turned real authorities away.
-- **Tests:** `chains::an_authority_of_any_name_signs_usable_certificates` and `chains::an_authority_signs_nothing_that_its_name_constraints_exclude`.
+  An intermediate was at first its own trust anchor, so a root that had expired or excluded the name went unnoticed until `identity install`. The authority now follows its issuers through `ca.crt`. A root that is not in that file cannot be checked.
+- **Tests:** `chains::an_authority_of_any_name_signs_usable_certificates`, `chains::an_intermediate_signs_nothing_that_outlasts_its_root` and `chains::an_authority_signs_nothing_that_its_name_constraints_exclude`.

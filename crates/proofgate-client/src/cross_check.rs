@@ -8,8 +8,17 @@ use proofgate_proto::{
     renewal::renew_certificate,
 };
 use proofgate_transport::Endpoint;
+use tokio::sync::RwLock;
 
 use crate::{Error, Session, refusal::CALL_TIMEOUT};
+
+/// Each running renewal check of this process holds a read guard.
+static RENEWAL_CHECKS: RwLock<()> = RwLock::const_new(());
+
+/// Waits for the running checks for a renewed certificate, which the end of a short process would cancel.
+pub async fn finish_renewal_checks() {
+    drop(RENEWAL_CHECKS.write().await);
+}
 
 impl Session {
     /// Learns and saves the committee changes that either of two coordinators knows.
@@ -60,8 +69,10 @@ impl Session {
     pub(crate) fn start_renewal_check(&self, coordinator: &Endpoint) {
         if self.0.identity.take_renewal_check() {
             let (state, coordinators) = (self.0.clone(), [coordinator.clone()]);
+            let guard = RENEWAL_CHECKS.try_read();
             tokio::spawn(async move {
-                renew_certificate(&state.identity, &state.client, &coordinators).await
+                renew_certificate(&state.identity, &state.client, &coordinators).await;
+                drop(guard);
             });
         }
     }

@@ -55,6 +55,7 @@ mod upload_record;
 pub use accepted::Accepted;
 pub use bank::Bank;
 pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeouts};
+pub use cross_check::finish_renewal_checks;
 pub use error::Error;
 pub use observation::{Answer, Observation, Observer};
 pub use operator::{

@@ -14,7 +14,11 @@ const TIME_SLICE_NS: u64 = 100_000;
 pub fn run_single_threaded<T>(
     future: impl Future<Output = anyhow::Result<T>>,
 ) -> anyhow::Result<T> {
-    run_future(Builder::new_current_thread(), future)
+    run_future(Builder::new_current_thread(), async {
+        let result = future.await;
+        proofgate_client::finish_renewal_checks().await;
+        result
+    })
 }
 
 /// Runs `future` with one worker thread per core.

@@ -63,6 +63,20 @@ impl RetainedData {
         }
     }
 
+    /// Adds those of `announcements` that verify, and that a certificate names.
+    pub fn add_announcements(&mut self, announcements: Vec<Arc<Endorsed<Announcement>>>) {
+        for signed in announcements {
+            let index = signed.statement.round.checked_sub(1);
+            let certificate = index.and_then(|index| self.certificates.get(index as usize));
+            if certificate
+                .is_some_and(|it| it.statement.announcement == signed.statement.compute_digest())
+                && self.committees.verify_announcement(&signed).is_ok()
+            {
+                self.announcements.insert(signed.statement.round, signed);
+            }
+        }
+    }
+
     /// Returns the bundle of the round of `announcement`, which is one of [`Self::announcements`].
     pub fn create_bundle(
         &self,
@@ -143,17 +157,7 @@ impl Operator {
         certificates.extend(later);
 
         let transcripts = || answers.iter().map(|(_, retained)| &retained.transcript);
-        let is_certified = |signed: &&Arc<Endorsed<Announcement>>| {
-            let index = signed.statement.round.checked_sub(1);
-            let certificate = index.and_then(|index| certificates.get(index as usize));
-            certificate
-                .is_some_and(|it| it.statement.announcement == signed.statement.compute_digest())
-                && committees.verify_announcement(signed).is_ok()
-        };
-        let announcements = (transcripts().flat_map(|it| &it.announcements))
-            .filter(is_certified)
-            .map(|signed| (signed.statement.round, signed.clone()))
-            .collect();
+        let announcements = Vec::from_iter(transcripts().flat_map(|it| it.announcements.clone()));
         let ((chain, administration), quorum_error) = match confirmed {
             Ok(confirmed) => (confirmed, None),
             Err(error) => {
@@ -169,16 +173,18 @@ impl Operator {
                 ((state.operator_chain, administration), Some(error))
             }
         };
-        Ok(RetainedData {
+        let mut data = RetainedData {
             stored_blobs: (answers.into_iter().flat_map(|(_, it)| it.stored_blobs)).collect(),
             committees,
             certificates,
             chain,
             administration,
-            announcements,
+            announcements: BTreeMap::new(),
             sources,
             quorum_error,
-        })
+        };
+        data.add_announcements(announcements);
+        Ok(data)
     }
 
     /// Returns the answers of a majority, the sources, and a chain that is at least as recent as the answers.

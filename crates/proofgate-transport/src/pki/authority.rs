@@ -1,7 +1,8 @@
 //! The certificate authority.
 
 use std::{
-    io,
+    cmp::Reverse,
+    io, iter,
     path::Path,
     time::{Duration, SystemTime},
 };
@@ -13,7 +14,7 @@ use rcgen::{
 };
 use rustls::pki_types::{CertificateDer, UnixTime};
 use time::OffsetDateTime;
-use x509_parser::extensions::ParsedExtension;
+use x509_parser::{certificate::X509Certificate, extensions::ParsedExtension};
 
 use super::{
     CA_CERTIFICATE_FILE, CA_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, PemKind, PkiError, PrivateKey,
@@ -34,7 +35,8 @@ const ISSUER_INDEX: usize = 3;
 /// The key that signs every certificate of a consortium.
 pub struct Authority {
     issuer: Issuer<'static, PrivateKey>,
-    certificate: CertificateDer<'static>,
+    /// The authority's certificate, and then those of its issuers as far as `ca.crt` has them.
+    chain: Vec<CertificateDer<'static>>,
     certificate_pem: String,
     expiry: SystemTime,
 }
@@ -78,26 +80,31 @@ impl Authority {
         let public_key_info = key.subject_public_key_info();
         let path = directory.join(CA_CERTIFICATE_FILE);
         let certificate_pem = read_pem(&path, PemKind::Certificate)?;
-        let (issuer, certificate, expiry) = access_file(&path, || {
+        access_file(&path, || {
             let certificates = decode_certificates(&certificate_pem)?;
-            let own_certificates = certificates.iter().filter_map(|der| {
-                let parsed = parse_x509(der).ok()?;
-                (parsed.public_key().raw == public_key_info).then(|| (der, get_expiry(&parsed)))
-            });
-            let (certificate, expiry) = own_certificates
-                .max_by_key(|&(_, expiry)| expiry)
+            let parsed = (certificates.iter()).filter_map(|der| Some((der, parse_x509(der).ok()?)));
+            let mut parsed = Vec::from_iter(parsed);
+            parsed.sort_by_key(|(_, it)| Reverse(get_expiry(it)));
+            let own = (parsed.iter())
+                .find(|(_, it)| it.public_key().raw == public_key_info)
                 .ok_or(PkiError::KeyMismatch(CA_KEY_FILE))?;
-            Ok((build_issuer(certificate, key)?, certificate.clone(), expiry))
-        })?;
-        Ok(Self {
-            issuer,
-            certificate,
-            certificate_pem,
-            expiry,
+            let chain = iter::successors(Some(own), |(_, child)| {
+                (parsed.iter())
+                    .find(|(_, it)| is_issuer(it, child))
+                    .filter(|_| !is_issuer(child, child))
+            });
+            let chain = chain.take(parsed.len());
+            Ok(Self {
+                issuer: build_issuer(own.0, key)?,
+                expiry: (chain.clone().map(|(_, it)| get_expiry(it)))
+                    .fold(get_expiry(&own.1), Ord::min),
+                chain: chain.map(|&(der, _)| der.clone()).collect(),
+                certificate_pem,
+            })
         })
     }
 
-    /// Returns when the authority's certificate expires. No certificate that it signs lasts longer.
+    /// Returns when the authority's certificate, or one above it, expires. No certificate that it signs lasts longer.
     pub fn get_expiry(&self) -> SystemTime {
         self.expiry
     }
@@ -156,8 +163,9 @@ impl Authority {
             params.insert_extended_key_usage(ExtendedKeyUsagePurpose::ServerAuth);
         }
         let certificate = self.replace_issuer(params.signed_by(public_key, &self.issuer)?.der())?;
-        let roots = std::slice::from_ref(&self.certificate);
-        verify_chain(&certificate, &[], roots, UnixTime::now()).map_err(PkiError::Unusable)?;
+        let (intermediates, roots) = self.chain.split_at(self.chain.len() - 1);
+        verify_chain(&certificate, intermediates, roots, UnixTime::now())
+            .map_err(PkiError::Unusable)?;
         Ok(encode_certificates([&certificate]))
     }
 
@@ -166,7 +174,7 @@ impl Authority {
     fn replace_issuer(&self, certificate: &[u8]) -> Result<CertificateDer<'static>, PkiError> {
         let mut parts = split_sequence(certificate);
         let mut fields = split_sequence(&parts[0]);
-        fields[ISSUER_INDEX] = parse_x509(&self.certificate)?.subject().as_raw().to_vec();
+        fields[ISSUER_INDEX] = parse_x509(&self.chain[0])?.subject().as_raw().to_vec();
         parts[0] = join_sequence(&fields);
         let signature = self.issuer.key().sign(&parts[0])?;
         parts[2] =
@@ -175,16 +183,35 @@ impl Authority {
     }
 }
 
+/// Compares the names, and the key identifiers if both have one, since two keys may share a name.
+fn is_issuer(parent: &X509Certificate, child: &X509Certificate) -> bool {
+    let expected = child
+        .iter_extensions()
+        .find_map(|it| match it.parsed_extension() {
+            ParsedExtension::AuthorityKeyIdentifier(it) => Some(it.key_identifier.as_ref()?.0),
+            _ => None,
+        });
+    parent.subject().as_raw() == child.issuer().as_raw()
+        && (expected.zip(find_key_identifier(parent))).is_none_or(|it| it.0 == it.1)
+}
+
+fn find_key_identifier<'a>(certificate: &X509Certificate<'a>) -> Option<&'a [u8]> {
+    certificate
+        .iter_extensions()
+        .find_map(|it| match it.parsed_extension() {
+            ParsedExtension::SubjectKeyIdentifier(identifier) => Some(identifier.0),
+            _ => None,
+        })
+}
+
 /// Returns an issuer with the key identifier of `certificate`, and not its name.
 fn build_issuer(
     certificate: &[u8],
     key: PrivateKey,
 ) -> Result<Issuer<'static, PrivateKey>, PkiError> {
     let mut params = CertificateParams::default();
-    for extension in parse_x509(certificate)?.extensions() {
-        if let ParsedExtension::SubjectKeyIdentifier(identifier) = extension.parsed_extension() {
-            params.key_identifier_method = KeyIdMethod::PreSpecified(identifier.0.to_vec());
-        }
+    if let Some(identifier) = find_key_identifier(&parse_x509(certificate)?) {
+        params.key_identifier_method = KeyIdMethod::PreSpecified(identifier.to_vec());
     }
     Ok(Issuer::new(params, key))
 }

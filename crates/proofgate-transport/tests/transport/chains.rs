@@ -130,13 +130,13 @@ async fn a_node_warns_of_the_intermediate_of_a_bank() {
     assert!(warning.unwrap().ends_with(&format!("{BANK} at {time}")));
 }
 
-/// Has the authority with `key` and the certificate `der` sign a request, and loads the result.
-fn sign_and_load(key: &KeyPair, der: Vec<u8>) -> Result<Identity, PkiError> {
+/// Has the authority with `key` and the `ca.crt` of `certificates` sign a request, and loads the result.
+fn sign_and_load(key: &KeyPair, certificates: Vec<u8>) -> Result<Identity, PkiError> {
     let directory = tempfile::tempdir().unwrap();
     let (path, key_path) = (directory.path(), directory.path().join(CA_KEY_FILE));
     fs::write(&key_path, key.serialize_pem()).unwrap();
     fs::set_permissions(key_path, fs::Permissions::from_mode(0o600)).unwrap();
-    fs::write(path.join(CA_CERTIFICATE_FILE), der).unwrap();
+    fs::write(path.join(CA_CERTIFICATE_FILE), certificates).unwrap();
     let request = create_request(path, BANK, &[]).unwrap();
     let certificate = Authority::load(path)?.sign_request(&request, BANK, DAY)?;
     fs::write(path.join(CERTIFICATE_FILE), certificate).unwrap();
@@ -187,12 +187,37 @@ fn an_authority_signs_nothing_that_its_name_constraints_exclude() {
             permitted_subtrees: vec![GeneralSubtree::DnsName(domain.into())],
             excluded_subtrees: Vec::new(),
         });
-        match sign_and_load(&key, params.self_signed(&key).unwrap().der().to_vec()) {
-            Ok(_) => assert!(expected),
-            Err(error) => assert!(
-                !expected && matches!(error, PkiError::Unusable(_)),
-                "{error}"
-            ),
+        let root = CertifiedIssuer::self_signed(params, key).unwrap();
+        let issuer = create_intermediate(9 * DAY, &root);
+        for (key, pem) in [
+            (root.key(), root.pem()),
+            (issuer.key(), issuer.pem() + &root.pem()),
+        ] {
+            match sign_and_load(key, pem.into()) {
+                Ok(_) => assert!(expected),
+                Err(error) => assert!(
+                    !expected && matches!(error, PkiError::Unusable(_)),
+                    "{error}"
+                ),
+            }
         }
     }
+}
+
+#[test]
+fn an_intermediate_signs_nothing_that_outlasts_its_root() {
+    let sign = |root: &TestAuthority| {
+        let mut params = build_params("issuing", 99 * DAY);
+        params.use_authority_key_identifier_extension = true;
+        let issuer = CertifiedIssuer::signed_by(params, generate_key(), root).unwrap();
+        let namesake = create_root("root", 999 * DAY);
+        let bundle = [namesake.pem(), root.pem(), issuer.pem()].concat();
+        sign_and_load(issuer.key(), bundle.into())
+    };
+    let expiry = sign(&create_root("root", DAY / 2)).unwrap().get_expiry();
+    assert!(expiry.certificate <= SystemTime::now() + DAY / 2);
+    let mut params = build_params("root", DAY);
+    params.not_after = (SystemTime::now() - DAY).into();
+    let expired = sign(&CertifiedIssuer::self_signed(params, generate_key()).unwrap());
+    assert!(matches!(expired, Err(PkiError::ExpiredAuthority(_))));
 }

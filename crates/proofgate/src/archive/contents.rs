@@ -48,8 +48,12 @@ pub(super) fn encode_statement(
     signed: &impl Serialize,
 ) -> (String, Bytes) {
     let bytes = encoding::encode_versioned(FORMAT_VERSION, signed);
-    let key = format!("{kind}/{number:010}-{:.32}", Digest::compute(&bytes));
-    (key, bytes.into())
+    let checksum = format!("{:.32}", Digest::compute(&bytes));
+    (format_key_prefix(kind, number) + &checksum, bytes.into())
+}
+
+pub(super) fn format_key_prefix(kind: &str, number: u64) -> String {
+    format!("{kind}/{number:010}-")
 }
 
 pub(super) fn encode_proofs(proofs: &[Bytes]) -> Bytes {
@@ -144,9 +148,13 @@ impl Archive {
         })
     }
 
-    async fn read_statements<T: DeserializeOwned>(&mut self, kind: &str) -> anyhow::Result<Vec<T>> {
-        let (store, prefix) = (&self.store, format!("{kind}/"));
-        let keys = self.keys.iter().filter(|key| key.starts_with(&prefix));
+    /// Reads the statements whose keys start with `prefix`, without verifying them.
+    pub(super) async fn read_statements<T: DeserializeOwned>(
+        &mut self,
+        prefix: &str,
+    ) -> anyhow::Result<Vec<T>> {
+        let (store, keys) = (&self.store, self.keys.range(prefix.to_owned()..));
+        let keys = keys.take_while(|key| key.starts_with(prefix));
         let reads =
             stream::iter(keys).map(async |key| anyhow::Ok((key, store.read_object(key).await?)));
         let (mut objects, mut statements) = (reads.buffered(CONCURRENT_REQUEST_COUNT), Vec::new());
@@ -214,11 +222,14 @@ pub(super) fn list_round_objects(
     let announcement = (data.announcements.get(&certificate.round)).map(|it| &it.statement);
     blobs.extend([publication.participants, publication.aggregate]);
     blobs.extend(announcement.iter().flat_map(|it| it.base.list_blobs()));
-    let settings = announcement.and_then(|it| data.chain.list_settings_since(it));
-    let proofs = settings.filter(|it| it[0].retain_proofs);
+    let proofs = announcement.filter(|it| retains_proofs(data, it));
     (blobs.into_iter().map(DataObject::Blob))
         .chain(proofs.map(|_| DataObject::Proofs(certificate.round)))
         .collect()
+}
+
+pub(super) fn retains_proofs(data: &RetainedData, announcement: &Announcement) -> bool {
+    (data.chain.list_settings_since(announcement)).is_some_and(|it| it[0].retain_proofs)
 }
 
 /// Lists the models that a restore needs: the latest, any ordered one, and the promoted ones.

@@ -165,7 +165,15 @@ impl ArchiveOptions {
 
     fn list_gaps(&self, writer: &ArchiveWriter) -> Vec<String> {
         let rounds = writer.incomplete_rounds.range(self.first_round..);
+        let next_round = writer.archived_round + 1;
+        let skipped = (self.first_round > next_round).then(|| {
+            format!(
+                "round {next_round}, so --since {} would hide gaps in rounds that have not ended",
+                self.first_round
+            )
+        });
         (describe_gap(&rounds.copied().collect()).into_iter())
+            .chain(skipped)
             .chain(writer.failures.iter().cloned())
             .chain(writer.archive.describe_damage())
             .collect()

@@ -1,6 +1,6 @@
 //! The objects of one task, in a directory or in an S3 bucket.
 
-use std::path::PathBuf;
+use std::{fs::DirBuilder, os::unix::fs::DirBuilderExt, path::PathBuf};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
@@ -97,6 +97,9 @@ impl Store {
             Backend::Directory(root) if root.join(key).exists() => Ok(()),
             Backend::Directory(root) => {
                 let path = std::path::absolute(root.join(key))?;
+                // Only the owner may read the models, unless the directory exists with another mode.
+                (DirBuilder::new().recursive(true).mode(0o700).create(root))
+                    .with_context(|| format!("cannot create {}", self.location))?;
                 write_file(&path, bytes)?;
                 // Those of the kind, the task and the archive may be new too.
                 let mut directories = path.ancestors().skip(1).take(3);

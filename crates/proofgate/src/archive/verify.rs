@@ -84,6 +84,12 @@ impl VerifyOptions {
             "verified: the audits and the models of {audit_count} published rounds\nnot checked: that no round or order has followed these; compare them with `proofgate status`"
         ))?;
         defects.extend(describe_gap(&incomplete_rounds));
+        if self.first_round > certificates.len().max(1) as u64 {
+            defects.push(format!(
+                "round {0}, so --since {0} audits nothing",
+                self.first_round
+            ));
+        }
         ensure!(
             defects.is_empty(),
             "the archive lacks:\n- {}",
@@ -121,6 +127,12 @@ async fn read_bundle(
         .statement
         .get_publication()
     {
+        ensure!(
+            !includes_proofs
+                || retains_proofs(data, statement)
+                || archive.has_object(DataObject::Proofs(round)),
+            "round {round} ran without retain_proofs = true, so the archive has no proofs of it; omit --proofs"
+        );
         let participants = archive.read_blob(publication.participants).await?;
         published = Some(PublishedData {
             proofs: match includes_proofs {

@@ -57,6 +57,13 @@ impl<'a> ArchiveWriter<'a> {
         let retained_rounds = BTreeSet::from_iter(data.announcements.keys().copied());
         // Copies of one announcement differ in their signatures.
         data.announcements.append(&mut self.data.announcements);
+        // An archived announcement did not count while an earlier certificate or order was missing.
+        for round in self.archived_round + 1..=data.certificates.len() as u64 {
+            if !data.announcements.contains_key(&round) {
+                let prefix = format_key_prefix(ANNOUNCEMENTS, round);
+                data.add_announcements(self.archive.read_statements(&prefix).await?);
+            }
+        }
         (self.data, self.failures) = (data, Vec::new());
 
         let (data, archive) = (&self.data, &mut self.archive);

@@ -40,17 +40,19 @@ pub fn read_subjects(
     Ok(subjects)
 }
 
-/// Returns every certificate in `paths` with the intermediates of its file, without verifying it.
+/// Returns every certificate in `paths` with the intermediates of its file, without verifying it. An empty file
+/// has none: `operator certificates` writes one if none is due.
 pub fn read_chains(paths: &[PathBuf]) -> anyhow::Result<Vec<CertificateChain>> {
-    let mut chains = Vec::new();
-    for path in paths {
+    let is_empty = |path| fs::metadata(path).is_ok_and(|it| it.is_file() && it.len() == 0);
+    let (mut chains, paths) = (Vec::new(), paths.iter().filter(|path| !is_empty(*path)));
+    for path in paths.clone() {
         for file in expand_directory(path, PemKind::Certificate)? {
             let parsed = CertificateChain::parse_all(&pki::read_certificates(&file)?);
             chains.extend(parsed.with_context(|| file.display().to_string())?);
         }
     }
     ensure!(
-        !chains.is_empty(),
+        !chains.is_empty() || paths.count() == 0,
         "the files have only certificates of authorities"
     );
     Ok(chains)

@@ -86,6 +86,9 @@ impl ListOptions {
 
 pub async fn publish_certificates(operator: &Operator, paths: &[PathBuf]) -> anyhow::Result<()> {
     let chains = read_chains(paths)?;
+    if chains.is_empty() {
+        return print_line("no certificate to publish");
+    }
     (operator.publish_renewals(chains.iter().map(|it| it.pem.as_str()).collect())).await?;
     print_line(format_args!(
         "done: publish {} certificates; each owner installs its own in the last third of its present one's lifetime",

@@ -92,8 +92,14 @@ async fn archive_and_restore(cluster: TestCluster, auditor: &Shell) {
     second.wait_for_metric("lag_rounds", 0).await;
     second.wait_for_metric("gap", 0).await;
     assert!(!second.has_metric("current_timestamp_seconds", 0));
-    cluster.kill_nodes();
     drop(second);
+    for key in ["certificates/0000000001-*", "orders/0000000001-*"] {
+        auditor.run_script(&format!("rm -f archive/*/{key}; {UPDATE}"));
+    }
+    for command in [UPDATE, VERIFY] {
+        auditor.expect_error(&format!("{command} --since 99"), "so --since 99");
+    }
+    cluster.kill_nodes();
 
     let verified = auditor.run_script(VERIFY);
     assert_contains(&verified, "the audits and the models of 4 published rounds");
@@ -202,6 +208,7 @@ async fn gap_is_an_alarm_and_fails_the_verification() {
         auditor.run_script(&format!("{command} --since {round}"));
     }
     assert_contains(&auditor.read_text("follower.log"), "archive_gap");
+    assert_eq!(auditor.run_script("stat -c %a archive/*").trim(), "700");
 
     let copy = auditor.with_variable("ARCHIVE", "copy");
     for (damage, expected, repair) in [
@@ -245,6 +252,17 @@ async fn gap_is_an_alarm_and_fails_the_verification() {
     copy.expect_error(&script, "certificate of round 2");
     let verified = copy.run_script("proofgate audit verify-export export");
     assert_contains(&verified, "verified: the promoted model");
+
+    cluster
+        .operator_shell
+        .write_file("settings.toml", "retain_proofs = false");
+    cluster.run_operator("configure settings.toml");
+    train_model(&cluster).await;
+    let fetch = "proofgate audit fetch --archive archive --proofs --output audit";
+    auditor.expect_error(
+        &format!("{UPDATE} --since {round}; {fetch}"),
+        "ran without retain_proofs",
+    );
 
     for command in [
         "operator export --output s3://bucket/export",

@@ -211,11 +211,19 @@ async fn banks_and_nodes_install_the_renewals_that_an_operator_publishes() {
     let listed = cluster.run_operator("certificates --expiring 60d --output due.pem");
     assert_contains(&listed, "; a renewal until ");
     assert_eq!(shell.read_text("due.pem"), "");
+    shell.run_script(&format!(
+        "{renew} due.pem --output none.pem; proofgate operator publish-certificates none.pem"
+    ));
 
-    // Bank 1 runs commands, and bank 2 keeps its connections.
+    // Bank 1 runs one command. A paused coordinator delays its renewal until after the download.
+    let leader = cluster.wait_for_leader().await.unwrap();
+    let paused = parse_principal(["coordinator-1", "coordinator-3"][usize::from(leader.id == 1)]);
+    cluster.pause_node(paused);
+    machines[3].1.run_script(get_model);
+    cluster.resume_node(paused);
+    // Bank 2 keeps its connections.
     let bank = cluster.open_bank(BankId(2)).unwrap();
     wait_until("no certificate is due", async || {
-        machines[3].1.run_script(get_model);
         bank.get_session().get_round().await.unwrap();
         !cluster
             .run_operator("certificates --expiring 60d")
