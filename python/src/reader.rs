@@ -34,7 +34,7 @@ pub struct PromotedModel(proofgate_client::PromotedModel);
 impl PromotedModel {
     #[new]
     fn new(py: Python<'_>, path: PathBuf, tag: &str, consortium_path: PathBuf) -> PyResult<Self> {
-        let read = async { proofgate_client::PromotedModel::read(&path, tag, &consortium_path) };
+        let read = async { proofgate_client::PromotedModel::read(&path, "default", tag, &consortium_path) };
         run_call(py, read).map(Self)
     }
 

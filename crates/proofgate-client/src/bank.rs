@@ -79,6 +79,13 @@ impl Bank {
         })))
     }
 
+    /// Returns this bank as a member of the task `name`. See [`Session::select_task`]. Keep the result: it remembers
+    /// the rounds that it has joined, and their model.
+    pub async fn select_task(&self, name: &str) -> Result<Self, Error> {
+        let session = self.0.session.select_task(name).await?;
+        Self::from_session(session, self.0.models.delivery)
+    }
+
     /// Proves with `prover` from now on. For simulations; only the first call has an effect.
     #[doc(hidden)]
     pub fn replace_prover(&self, prover: Prover) {

@@ -62,7 +62,7 @@ impl<T> CachedValue<T> {
 /// The newest model and optimizer state of one bank.
 pub(crate) struct ModelHolder {
     session: Session,
-    delivery: ModelDelivery,
+    pub delivery: ModelDelivery,
     model: Mutex<CachedValue<Model>>,
     optimizer_state: Mutex<CachedValue<OptimizerState>>,
     /// Keeps the latest derivation for the other banks of the process.

@@ -48,17 +48,28 @@ pub enum Error {
         /// The earlier round.
         round: u64,
     },
-    /// The bank has sent the same weights in another cluster, such as the one from which this one was restored. Nothing was sent.
+    /// The bank has sent the same weights in another task, or in another cluster, such as the one from which this one was restored. Nothing was sent.
     #[error(
-        "this update was already sent in round {round} of another cluster, as {} records; sending it again could reveal another bank's update. Train again with fresh randomness",
+        "this update was already sent in round {round} of another cluster or task, as {} records; sending it again could reveal another bank's update. Train again with fresh randomness",
         directory.display()
     )]
     RepeatedInOtherCluster {
-        /// The round in that cluster.
+        /// The round in that cluster or task.
         round: u64,
-        /// The bank's state for that cluster.
+        /// The bank's state for that cluster or task.
         directory: PathBuf,
     },
+    /// The task does not exist, or the caller may not read it. The service does not say which.
+    #[error("the task {name:?} does not exist, or {caller} is not a member of it")]
+    UnknownTask {
+        /// The requested name.
+        name: String,
+        /// The bank or the operator that asked.
+        caller: Principal,
+    },
+    /// An operator has finished the task with this name, and its last round has ended.
+    #[error("the task {0:?} is finished, and opens no further round")]
+    TaskFinished(String),
     /// The service refused an operator's action.
     #[error("the operation was refused: {0}")]
     OperationRefused(String),

@@ -47,6 +47,7 @@ mod session;
 mod storage;
 mod submission;
 mod subscription;
+mod tasks;
 mod timing;
 mod update;
 mod upload;

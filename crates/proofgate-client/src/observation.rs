@@ -109,5 +109,5 @@ macro_rules! implement_request {
 implement_request!(
     observed: Commit, Submit.wait_ms, Upload, GetOutcomes, AwaitCertificate.wait_ms;
     other: GetRevocation, ListCertificates, GetAnnouncement, GetChainHead, ListOrders, SignCharter, Operate, LoadModel, GetStatus, GetAdministration,
-    GetRoundDetail, ListBankOutcomes, GetPromotion
+    GetRoundDetail, ListBankOutcomes, GetPromotion, ListTasks
 );

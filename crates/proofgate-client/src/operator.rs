@@ -9,8 +9,8 @@ mod retained;
 mod status;
 
 use proofgate_core::{
-    Charter, CoordinatorId, Digest, Endorsed, ModelState, OperatorKey, Principal, Registration,
-    Role, RoundSettings, Signed, Statement,
+    Charter, CoordinatorId, Digest, Endorsed, ModelState, NamedTask, OperatorKey, Principal,
+    Registration, Role, RoundSettings, Signed, Statement,
     state::{Operation, OrderedState, Promotion, Upgrade},
 };
 use proofgate_model::{Model, OptimizerState};
@@ -44,6 +44,36 @@ impl Operator {
         session.require_role(Role::Operator).map(Self)
     }
 
+    /// Returns an operator whose reads and orders concern the task `name`, unless they concern the whole cluster.
+    /// See [`Session::select_task`].
+    pub async fn select_task(&self, name: &str) -> Result<Self, Error> {
+        self.0.select_task(name).await.map(Self)
+    }
+
+    /// Returns the operator of the default task, and of the whole cluster.
+    pub fn to_cluster(&self) -> Self {
+        Self(self.0.get_cluster().clone())
+    }
+
+    /// Returns a task with `name` and a new id. [`Operation::CreateTask`] within [`Operation::to_task`] creates it.
+    pub async fn derive_new_task(&self, name: &str) -> Result<NamedTask, Error> {
+        NamedTask::check_name(name).map_err(|error| Error::OperationRefused(error.to_string()))?;
+        let cluster = self.0.get_cluster();
+        cluster.follow_committee().await?;
+        Ok(NamedTask::new(
+            name,
+            &cluster.get_committees(),
+            rand::random(),
+        ))
+    }
+
+    /// Creates the task `name`, paused and without a model or banks, and returns its operator.
+    pub async fn create_task(&self, name: &str) -> Result<Self, Error> {
+        let task = self.derive_new_task(name).await?;
+        (self.operate(Operation::CreateTask.to_task(Some(&task)))).await?;
+        self.0.get_cluster().to_task(task).map(Self)
+    }
+
     /// Returns the session, which reads rounds, certificates, models and audit bundles.
     pub fn get_session(&self) -> &Session {
         &self.0
@@ -73,9 +103,9 @@ impl Operator {
         if let Operation::Revoke(principal) = operation
             && principal.role == Role::Coordinator
         {
-            self.0.follow_committee().await?;
-            let id = CoordinatorId(principal.id);
-            if !self.0.get_committees().has_member(id) {
+            let (cluster, id) = (self.0.get_cluster(), CoordinatorId(principal.id));
+            cluster.follow_committee().await?;
+            if !cluster.get_committees().has_member(id) {
                 return Ok(Operation::RevokeNonMember(id));
             }
         }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use proofgate_core::{
-    BlobRef, Committee, CommitteeChain, CoordinatorId, Endorsed,
+    BlobRef, Committee, CommitteeChain, CoordinatorId, DEFAULT_TASK_NAME, Endorsed,
     state::{Promotion, PromotionRecord},
 };
 use proofgate_model::Model;
@@ -36,6 +36,9 @@ pub struct SignedPromotion {
     pub record: Endorsed<PromotionRecord>,
     /// The signed changes that lead from the founding coordinators to those.
     pub committee_changes: Vec<Endorsed<Committee>>,
+    /// The name of the model's task, unless that is the default one. The id in `record` is bound to it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task: Option<String>,
 }
 
 impl SignedPromotion {
@@ -44,8 +47,13 @@ impl SignedPromotion {
         model_path.with_added_extension("promotion.json")
     }
 
-    /// Reads the file that belongs to the model at `model_path`, and checks that it is a promotion to `tag`.
-    fn read(model_path: &Path, committees: &CommitteeChain, tag: &str) -> Result<Self, Error> {
+    /// Reads the file that belongs to the model at `model_path`, and checks that it is a promotion to `tag` in `task`.
+    fn read(
+        model_path: &Path,
+        committees: &CommitteeChain,
+        task: &str,
+        tag: &str,
+    ) -> Result<Self, Error> {
         let path = Self::get_path(model_path);
         let read_file = || -> Result<Self, Box<dyn std::error::Error>> {
             let text = std::fs::read_to_string(&path)?;
@@ -59,8 +67,16 @@ impl SignedPromotion {
                     "format_version is {version}; this release reads version {FORMAT_VERSION}"
                 ))?;
             }
-            let committees = committees.clone().with_changes(&signed.committee_changes);
-            committees.verify_promotion(&signed.record)?;
+            let found_task = signed.task.as_deref().unwrap_or(DEFAULT_TASK_NAME);
+            if found_task != task {
+                Err(format!(
+                    "it is a promotion in the task {found_task:?}; expected {task:?}"
+                ))?;
+            }
+            let id = signed.record.statement.cluster_id;
+            let committees = committees.select_task(signed.task.as_deref(), id)?;
+            (committees.with_changes(&signed.committee_changes))
+                .verify_promotion(&signed.record)?;
             if found != tag {
                 Err(format!("it is a promotion to {found:?}; expected {tag:?}"))?;
             }
@@ -80,13 +96,13 @@ pub struct PromotedModel {
 }
 
 impl PromotedModel {
-    /// Reads the files of [`Self::write`], and checks that the model was promoted to `tag`. It opens no connection, so
-    /// the tag may since have moved.
-    pub fn read(path: &Path, tag: &str, consortium_path: &Path) -> Result<Self, Error> {
+    /// Reads the files of [`Self::write`], and checks that the model was promoted to `tag` in `task`, which may be
+    /// `"default"`. It opens no connection, so the tag may since have moved.
+    pub fn read(path: &Path, task: &str, tag: &str, consortium_path: &Path) -> Result<Self, Error> {
         let committees = &(load_consortium(consortium_path)?.to_chain())
             .map_err(|error| FileError::new(consortium_path, error))?;
         let bytes = std::fs::read(path).map_err(|error| FileError::new(path, error))?;
-        let promotion = SignedPromotion::read(path, committees, tag)?;
+        let promotion = SignedPromotion::read(path, committees, task, tag)?;
         let expected = promotion.record.statement.promotion.state.model;
         let found = BlobRef::compute(&bytes);
         if found != expected {
@@ -193,6 +209,7 @@ impl Session {
                     signatures,
                 },
                 committee_changes: committees.get_changes_after(0).to_vec(),
+                task: self.get_task_name(),
             };
             return Ok(Some((promotion, answers.swap_remove(0).sources)));
         }

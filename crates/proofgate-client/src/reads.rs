@@ -66,7 +66,8 @@ impl Session {
         }
     }
 
-    /// Waits until a round numbered at least `min_round` is in progress, in any phase.
+    /// Waits until a round numbered at least `min_round` is in progress, in any phase. If none will open, because
+    /// an operator has finished the task, it fails with [`Error::TaskFinished`].
     pub async fn await_round(&self, min_round: u64) -> Result<RoundInfo, Error> {
         let wait = async {
             let mut pending_count = 0;
@@ -86,6 +87,10 @@ impl Session {
                     .is_some_and(|current| current.announcement.statement.round >= min_round)
                 {
                     return Ok(info);
+                }
+                if info.is_task_finished {
+                    Box::pin(self.check_unfinished()).await?;
+                    self.skip_preferred_coordinator();
                 }
                 pending_count += 1;
                 self.record_cause(format!(

@@ -18,6 +18,8 @@ pub struct ReceiptFile {
     pub accepted: Accepted,
     /// The signed changes that lead from the founding coordinators to those that signed the receipt.
     pub committee_changes: Vec<Endorsed<Committee>>,
+    /// The name of the round's task, unless that is the default one. [`Self::verify`] checks it.
+    pub task: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -27,6 +29,8 @@ struct Encoding {
     clipping: Option<ClipReport>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     committee_changes: Vec<Endorsed<Committee>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    task: Option<String>,
 }
 
 impl ReceiptFile {
@@ -38,8 +42,10 @@ impl ReceiptFile {
 
     /// Checks the receipt against `committees`, extended by the changes in the file.
     pub fn verify(&self, committees: &CommitteeChain) -> Result<(), SignatureError> {
-        let committees = committees.clone().with_changes(&self.committee_changes);
-        self.accepted.receipt.verify(&committees)
+        let receipt = &self.accepted.receipt;
+        let committees =
+            committees.select_task(self.task.as_deref(), receipt.batch.statement.cluster_id)?;
+        receipt.verify(&committees.with_changes(&self.committee_changes))
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self, String> {
@@ -58,6 +64,7 @@ impl ReceiptFile {
                 clipping: file.clipping,
             },
             committee_changes: file.committee_changes,
+            task: file.task,
         })
     }
 
@@ -67,6 +74,7 @@ impl ReceiptFile {
             receipt: self.accepted.receipt,
             clipping: self.accepted.clipping,
             committee_changes: self.committee_changes,
+            task: self.task,
         }
     }
 }

@@ -12,7 +12,7 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use proofgate_core::{
     BankId, BankSigned, Commitment, Committee, CommitteeChain, Digest, Endorsed, Header, Principal,
-    Refusal, RefusalNotice, Signed, Statement, Violation,
+    Refusal, RefusalNotice, SignatureError, Signed, Statement, Violation,
 };
 use proofgate_proto::{
     FileError,
@@ -38,6 +38,9 @@ pub struct SignedRefusal {
     /// The signed changes that lead from the founding coordinators to the signers.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     committee_changes: Vec<Endorsed<Committee>>,
+    /// The name of the round's task, unless that is the default one. [`Self::verify`] checks it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task: Option<String>,
 }
 
 /// Why a [`SignedRefusal`] proves nothing.
@@ -46,6 +49,9 @@ pub enum RefusalError {
     /// A signature is not that of a coordinator of this cluster.
     #[error(transparent)]
     Signature(#[from] Violation),
+    /// The notices are not of the task that the file names.
+    #[error(transparent)]
+    Task(#[from] SignatureError),
     /// The notices differ, or their signers are not two members of one committee.
     #[error("expected the same refusal from two different coordinators of one committee")]
     Unconfirmed,
@@ -55,7 +61,9 @@ impl SignedRefusal {
     /// Checks both signatures against `committees`, extended by the changes in the file, and returns what they cover.
     pub fn verify(&self, committees: &CommitteeChain) -> Result<&RefusalNotice, RefusalError> {
         let [first, second] = &self.notices;
-        let committees = committees.clone().with_changes(&self.committee_changes);
+        let committees =
+            committees.select_task(self.task.as_deref(), first.statement.cluster_id)?;
+        let committees = committees.with_changes(&self.committee_changes);
         committees.verify_refusal(first)?;
         committees.verify_refusal(second)?;
         let is_independent = committees.share_committee([first.signer, second.signer]);
@@ -207,6 +215,7 @@ impl Session {
             format_version: FORMAT_VERSION,
             notices,
             committee_changes: self.get_committees().get_changes_after(0).to_vec(),
+            task: self.get_task_name(),
         };
         let verified = signed.verify(&self.get_committees());
         verified.map_err(|error| Status::unavailable(error.to_string()))?;

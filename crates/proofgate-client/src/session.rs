@@ -10,7 +10,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use proofgate_core::{CommitteeChain, Consortium, CoordinatorId, Role, flow::UploadTerms};
+use proofgate_core::{
+    CommitteeChain, Consortium, CoordinatorId, NamedTask, Role, flow::UploadTerms,
+};
 use proofgate_proto::{FileError, get_endpoint, load_consortium};
 use proofgate_transport::{Client, Endpoint, Identity, Status};
 
@@ -32,6 +34,8 @@ pub struct Session(pub(crate) Arc<SessionState>);
 pub(crate) struct SessionState {
     pub identity: Identity,
     pub consortium: Consortium,
+    /// Unless this is a session of the default task: its task, and a session of the default task.
+    task: Option<(NamedTask, Session)>,
     pub client: Client,
     pub timeouts: Timeouts,
     pub chain: Mutex<Chain>,
@@ -72,16 +76,43 @@ impl Session {
         consortium: &Consortium,
         identity: Identity,
     ) -> Result<Self, Error> {
-        let principal = identity.get_principal();
-        let directory = config
-            .state_directory
-            .join(format!("{principal}-{:.16}", consortium.cluster_id));
-        let mut chain = Chain {
-            committees: Arc::new(
-                consortium
-                    .to_chain()
-                    .map_err(|error| FileError::new(&config.consortium, error))?,
+        let committees =
+            (consortium.to_chain()).map_err(|error| FileError::new(&config.consortium, error))?;
+        let client = Client::new(&identity, config.proxy.as_ref())
+            .with_source_address(config.source_address);
+        Self::from_parts(
+            (identity, client, config.timeouts),
+            &config.state_directory,
+            (consortium.clone(), committees),
+            None,
+        )
+    }
+
+    /// Returns a session of `task` that shares the connections of this one, which is of the default task.
+    pub(crate) fn to_task(&self, task: NamedTask) -> Result<Self, Error> {
+        let (state, id) = (&self.0, task.id);
+        let client = state.client.to_task(Some(id));
+        Self::from_parts(
+            (state.identity.clone(), client, state.timeouts),
+            (state.directory.parent()).expect("it is in the state directory"),
+            (
+                state.consortium.to_task(id),
+                self.get_committees().to_task(id),
             ),
+            Some((task, self.clone())),
+        )
+    }
+
+    fn from_parts(
+        (identity, client, timeouts): (Identity, Client, Timeouts),
+        state_directory: &Path,
+        (consortium, committees): (Consortium, CommitteeChain),
+        task: Option<(NamedTask, Self)>,
+    ) -> Result<Self, Error> {
+        let (principal, id) = (identity.get_principal(), consortium.get_task_id());
+        let directory = state_directory.join(format!("{principal}-{id:.16}"));
+        let mut chain = Chain {
+            committees: Arc::new(committees),
             charter: consortium.get_charter(),
             head: None,
         };
@@ -94,11 +125,11 @@ impl Session {
         }
         let saved_position = get_position(&chain);
         Ok(Self(Arc::new(SessionState {
-            client: Client::new(&identity, config.proxy.as_ref())
-                .with_source_address(config.source_address),
+            client,
             identity,
-            consortium: consortium.clone(),
-            timeouts: config.timeouts,
+            consortium,
+            task,
+            timeouts,
             chain: Mutex::new(chain),
             preferred_index: AtomicUsize::new(principal.id as usize),
             upload_targets: Mutex::default(),
@@ -118,6 +149,25 @@ impl Session {
     /// Returns the identity, whose key signs submissions.
     pub fn get_identity(&self) -> &Identity {
         &self.0.identity
+    }
+
+    /// Returns the root of trust of this session's task.
+    pub fn get_consortium(&self) -> &Consortium {
+        &self.0.consortium
+    }
+
+    /// Returns the task whose rounds this session follows, unless that is the default one.
+    pub fn get_task(&self) -> Option<&NamedTask> {
+        self.0.task.as_ref().map(|(task, _)| task)
+    }
+
+    pub(crate) fn get_task_name(&self) -> Option<String> {
+        self.get_task().map(|task| task.name.clone())
+    }
+
+    /// Returns the session of the default task, which also stands for the whole cluster.
+    pub fn get_cluster(&self) -> &Self {
+        self.0.task.as_ref().map_or(self, |(_, cluster)| cluster)
     }
 
     /// Returns the connection pool, for calls without failover or verification.

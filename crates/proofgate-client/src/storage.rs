@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use proofgate_core::{
-    Certificate, Committee, Digest, Endorsed, Statement, Submission,
+    Certificate, Committee, Digest, Endorsed, Statement, Submission, TaskId,
     encoding::{self, DecodeError},
     v1::{self, Upgrade},
 };
@@ -22,7 +22,7 @@ use proofgate_transport::pki::sync_directory;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tempfile::{NamedTempFile, TempPath};
 
-use crate::{ReceiptFile, fingerprint::UpdateDigests};
+use crate::{Error, ReceiptFile, fingerprint::UpdateDigests};
 
 const FORMAT_VERSION: u8 = 1;
 const CHAIN_FORMAT_VERSION: u8 = 2;
@@ -41,7 +41,7 @@ pub(crate) struct SavedSubmission {
     pub clipping: Option<ClipReport>,
 }
 
-/// The submissions and receipts of one bank in one cluster.
+/// The submissions and receipts of one bank in one task of one cluster.
 #[derive(Clone)]
 pub(crate) struct Store {
     pub directory: PathBuf,
@@ -96,7 +96,7 @@ impl Store {
         read_record(&self.get_sent_round_path(model, weights))
     }
 
-    /// Lists the stores that this bank has in the same state directory for other clusters.
+    /// Lists the stores that this bank has in the same state directory for other clusters and tasks.
     pub fn list_other_clusters(&self) -> Result<Vec<Self>, FileError> {
         let get_principal = |path: &Path| {
             let (principal, _) = path.file_name()?.to_str()?.rsplit_once('-')?;
@@ -163,7 +163,7 @@ impl Store {
         saved: SavedSubmission,
         digests: UpdateDigests,
         sent_update: Option<(Digest, Digest)>,
-    ) -> Result<SavedSubmission, FileError> {
+    ) -> Result<SavedSubmission, Error> {
         let header = &saved.submission.header.statement;
         let path = self.get_submission_path(header.round);
         let digests_path = self.get_fingerprint_path(header.compute_digest());
@@ -196,6 +196,15 @@ impl Store {
         };
         let (file, records): (io::Result<_>, _) = run_concurrently(write_file, save_records);
         records?;
+        // Of two tasks that prepare one update at once, at least one finds the record of the other here.
+        if let Some((model, weights)) = sent_update {
+            for other in self.list_other_clusters()? {
+                if let Some(round) = other.read_sent_round(model, weights)? {
+                    let directory = other.directory;
+                    return Err(Error::RepeatedInOtherCluster { round, directory });
+                }
+            }
+        }
         let save = || {
             let file = file?;
             let is_new = match file.persist_noclobber(&path) {
@@ -206,7 +215,7 @@ impl Store {
         };
         match save().map_err(|error: io::Error| FileError::new(&path, error))? {
             true => Ok(saved),
-            false => read_existing_submission(&path),
+            false => Ok(read_existing_submission(&path)?),
         }
     }
 
@@ -399,6 +408,19 @@ pub(crate) fn read_confirmed_order(directory: &Path) -> Result<Option<Digest>, F
 
 pub(crate) fn save_confirmed_order(directory: &Path, id: Digest) -> Result<(), FileError> {
     replace_record(&directory.join(CONFIRMED_ORDER_FILE), FORMAT_VERSION, &id)
+}
+
+/// Reads the id that the task `name` had when the client with `directory` last selected it.
+pub(crate) fn read_task_id(directory: &Path, name: &str) -> Result<Option<TaskId>, FileError> {
+    read_record(&get_task_path(directory, name))
+}
+
+pub(crate) fn save_task_id(directory: &Path, name: &str, id: TaskId) -> Result<(), FileError> {
+    replace_record(&get_task_path(directory, name), FORMAT_VERSION, &id)
+}
+
+fn get_task_path(directory: &Path, name: &str) -> PathBuf {
+    directory.join(format!("task-{name}.bin"))
 }
 
 fn read_checked<T>(

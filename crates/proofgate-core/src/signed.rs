@@ -52,6 +52,9 @@ pub enum SignatureError {
         /// The statement's cluster id.
         found: Digest,
     },
+    /// The statement does not belong to a task of this name in the verifier's cluster.
+    #[error("the statement is not for a task {0:?} of this cluster")]
+    WrongTask(String),
     /// An announcement is that of a committee of another size than the known one.
     #[error("the announcement has {found} subset keys; the known committee has {expected} subsets")]
     WrongCommitteeSize {

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use clap::Subcommand;
 use proofgate_client::{
     ReceiptFile, Session,
     audit::{self, AuditBundle, AuditReport},
     read_receipt, read_refusal,
 };
-use proofgate_core::{AbortReason, RoundResult, history::BankSet};
+use proofgate_core::{AbortReason, DEFAULT_TASK_NAME, RoundResult, history::BankSet};
 use proofgate_proto::load_consortium;
 
 use crate::{
@@ -115,7 +115,10 @@ impl RefusalCommand {
             (0, proofgate_core::Refusal::RevokedBank { .. }) => {
                 format!("key {subject} of bank {bank}")
             }
-            (round, _) => format!("submission {subject} of bank {bank} in round {round}"),
+            (round, _) => format!(
+                "submission {subject} of bank {bank} in {}",
+                format_round(round, &signed.task)
+            ),
         };
         print_line(format_args!(
             "verified: {first} and {second} refused {refused}: {:?}",
@@ -134,13 +137,20 @@ impl AuditCommand {
                 output,
                 client,
             } => {
-                let config = client.apply_bank_default().load_config()?;
+                let client = client.apply_bank_default();
                 let bundle = match archive {
                     Some(location) => {
-                        let consortium = load_consortium(&config.consortium)?;
+                        client.refuse_task()?;
+                        let consortium = load_consortium(&client.load_config()?.consortium)?;
                         read_archived_bundle(&consortium, &location, round, proofs).await?
                     }
-                    None => (Session::open(&config)?.fetch_audit_bundle(round, proofs)).await?,
+                    None => {
+                        (client
+                            .open_task_session()
+                            .await?
+                            .fetch_audit_bundle(round, proofs))
+                        .await?
+                    }
                 };
                 write_file(&output, bundle.encode())?;
                 print_line(format_args!(
@@ -174,6 +184,13 @@ impl AuditCommand {
     }
 }
 
+fn format_round(round: u64, task: &Option<String>) -> String {
+    match task {
+        Some(name) => format!("round {round} of the task {name:?}"),
+        None => format!("round {round}"),
+    }
+}
+
 fn verify_bundle(
     path: &Path,
     receipt: Option<&Path>,
@@ -194,7 +211,8 @@ fn print_report(report: &AuditReport) -> anyhow::Result<()> {
         round, model_hash, ..
     } = report;
     print_line(format_args!(
-        "verified: the certificate of round {round}, and the earlier ones on which it depends"
+        "verified: the certificate of {}, and the earlier ones on which it depends",
+        format_round(*round, &report.task)
     ))?;
     match report.verified_order_count {
         0 => print_line(
@@ -265,15 +283,27 @@ impl ReceiptCommand {
         let file = ReceiptFile::read(&path)?;
         let committees = match consortium {
             Some(consortium) => load_consortium(&consortium)?.to_chain()?.into(),
-            None => client.apply_bank_default().open_session()?.get_committees(),
+            None => Session::open(&client.apply_bank_default().load_config()?)?.get_committees(),
         };
+        let found = file.task.as_deref().unwrap_or(DEFAULT_TASK_NAME);
+        ensure!(
+            client
+                .task
+                .as_ref()
+                .is_none_or(|expected| expected == found),
+            "{} is a receipt of the task {found:?}; expected {:?}",
+            path.display(),
+            client.get_task_name()
+        );
         file.verify(&committees)
             .with_context(|| format!("{} is not a valid receipt", path.display()))?;
         let receipt = file.accepted.receipt;
         let (round, acceptance) = (receipt.get_round(), receipt.acceptance);
         print_line(format_args!(
-            "verified: a majority of coordinators accepted submission {} of bank {} in round {round}",
-            acceptance.submission, acceptance.bank
+            "verified: a majority of coordinators accepted submission {} of bank {} in {}",
+            acceptance.submission,
+            acceptance.bank,
+            format_round(round, &file.task)
         ))
     }
 }

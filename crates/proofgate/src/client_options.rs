@@ -2,9 +2,10 @@
 
 use std::{path::PathBuf, time::Duration};
 
+use anyhow::ensure;
 use clap::Args;
 use proofgate_client::{ClientConfig, Session};
-use proofgate_core::Role;
+use proofgate_core::{DEFAULT_TASK_NAME, Role};
 use proofgate_transport::pki::CERTIFICATE_FILE;
 
 use crate::identity::read_subject;
@@ -12,7 +13,7 @@ use crate::identity::read_subject;
 /// The request timeout without a configuration file. It is short because a person is waiting.
 const INTERACTIVE_TIMEOUT: Duration = Duration::from_secs(30);
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 #[command(next_help_heading = "Connection")]
 pub struct ClientOptions {
     /// A bank's or an operator's configuration file. The commands of a bank default to bank.toml, if it exists. Without a file, consortium.toml, identity/ and state/ are in the current directory
@@ -21,6 +22,9 @@ pub struct ClientOptions {
     /// The longest time without an answer from any node [default: the file's timeouts.request, or 30s]
     #[arg(long, global = true, value_name = "DURATION", value_parser = proofgate_core::duration::parse_duration)]
     timeout: Option<Duration>,
+    /// The task that the command concerns; `proofgate status` lists them [default: default]
+    #[arg(long, global = true, value_name = "NAME")]
+    pub task: Option<String>,
 }
 
 impl ClientOptions {
@@ -28,7 +32,7 @@ impl ClientOptions {
     pub fn apply_bank_default(&self) -> Self {
         Self {
             config: ClientConfig::find_bank_file(self.config.as_deref()).map(Into::into),
-            timeout: self.timeout,
+            ..self.clone()
         }
     }
 
@@ -52,7 +56,29 @@ impl ClientOptions {
         Ok(config)
     }
 
+    pub fn get_task_name(&self) -> &str {
+        self.task.as_deref().unwrap_or(DEFAULT_TASK_NAME)
+    }
+
+    /// Fails if `--task` is given, which would seem to limit a command to that task.
+    pub fn refuse_task(&self) -> anyhow::Result<()> {
+        ensure!(
+            self.task.is_none(),
+            "--task {:?} does not apply: this command concerns the whole cluster, or names its task itself",
+            self.get_task_name()
+        );
+        Ok(())
+    }
+
+    /// Opens the session of a command that takes no `--task`.
     pub fn open_session(&self) -> anyhow::Result<Session> {
+        self.refuse_task()?;
         Ok(Session::open(&self.load_config()?)?)
+    }
+
+    /// Opens a session of the task that `--task` names.
+    pub async fn open_task_session(&self) -> anyhow::Result<Session> {
+        let session = Session::open(&self.load_config()?)?;
+        Ok(session.select_task(self.get_task_name()).await?)
     }
 }

@@ -166,6 +166,7 @@ pub fn to_operator_key(path: &Path, subject: Peer) -> anyhow::Result<OperatorKey
 }
 
 async fn update_consortium(client: &ClientOptions) -> anyhow::Result<()> {
+    client.refuse_task()?;
     let config = client.load_config()?;
     let (mut consortium, session) = (
         load_consortium(&config.consortium)?,

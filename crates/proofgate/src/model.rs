@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use proofgate_client::{PromotedModel, Session};
-use proofgate_core::Digest;
+use proofgate_client::PromotedModel;
+use proofgate_core::{DEFAULT_TASK_NAME, Digest};
 use proofgate_model::Model;
 
 use crate::{
@@ -30,6 +30,9 @@ pub struct VerifyOptions {
     /// The expected tag
     #[arg(long)]
     tag: String,
+    /// The expected task
+    #[arg(long, value_name = "NAME", default_value = DEFAULT_TASK_NAME)]
+    task: String,
     /// The cluster's root of trust
     #[arg(long, value_name = "FILE", default_value = "consortium.toml")]
     consortium: PathBuf,
@@ -64,8 +67,12 @@ impl ModelCommand {
                 None => options.get_certified_model().await,
             },
             Self::Verify(options) => {
-                let promoted =
-                    PromotedModel::read(&options.file, &options.tag, &options.consortium)?;
+                let promoted = PromotedModel::read(
+                    &options.file,
+                    &options.task,
+                    &options.tag,
+                    &options.consortium,
+                )?;
                 let description = describe_promotion(&promoted.promotion.record.statement);
                 print_line(format_args!("verified: {description}"))
             }
@@ -75,11 +82,16 @@ impl ModelCommand {
 
 impl GetOptions {
     async fn get_promoted_model(&self, tag: &str) -> anyhow::Result<()> {
-        let config = self.client.apply_bank_default().load_config()?;
-        let session = Session::open(&config)?;
+        let client = self.client.apply_bank_default();
+        let (config, session) = (client.load_config()?, client.open_task_session().await?);
         let promoted = if self.wait {
-            // A file that is missing, damaged or of another tag is replaced at once.
-            let known = PromotedModel::read(&self.output, tag, &config.consortium);
+            // A file that is missing, damaged or of another tag or task is replaced at once.
+            let known = PromotedModel::read(
+                &self.output,
+                client.get_task_name(),
+                tag,
+                &config.consortium,
+            );
             let known_count = known.map_or(0, |it| it.promotion.record.statement.number);
             session.await_promoted_model(tag, known_count).await?
         } else {
@@ -95,7 +107,7 @@ impl GetOptions {
 
     async fn get_certified_model(&self) -> anyhow::Result<()> {
         let base = self.base.as_deref().map(read_base_model).transpose()?;
-        let session = self.client.apply_bank_default().open_session()?;
+        let session = self.client.apply_bank_default().open_task_session().await?;
         // A bank trains next, and must not learn only afterwards that it cannot submit.
         if session.get_identity().get_principal().role == proofgate_core::Role::Bank {
             session.check_state_directory()?;

@@ -1,6 +1,7 @@
 //! The operator's commands.
 
 mod actions;
+mod bank_list;
 mod certificates;
 mod configure;
 pub mod listings;
@@ -8,6 +9,7 @@ mod model_sources;
 mod models;
 mod proposals;
 mod restore;
+pub mod tasks;
 
 use std::{path::PathBuf, time::Duration};
 
@@ -128,6 +130,9 @@ enum OperatorCommand {
 enum OrderCommand {
     /// Begin training in a new cluster: configure, enroll, load-model and resume
     Start(StartOptions),
+    /// Train several models in one cluster
+    #[command(subcommand)]
+    Task(tasks::TaskCommand),
     /// Continue training in a new cluster from an export of a lost one: its latest model, settings, banks, revocations, readers and promotions
     Restore(restore::RestoreOptions),
     /// Set the initial model, or replace the model between two rounds. It may have other tensors
@@ -190,9 +195,33 @@ struct StartOptions {
     settings: Option<PathBuf>,
 }
 
+impl OperatorCommand {
+    /// Returns whether the command takes `--task`.
+    fn is_for_one_task(&self) -> bool {
+        use OrderCommand::*;
+        match self {
+            Self::Order(command) | Self::Propose(proposals::ProposeOptions { command, .. }) => {
+                match command {
+                    Action(action) => action.is_for_one_task(),
+                    Start(_) | LoadModel(_) | Rollback(_) | Promote(_) | Checkpoints(_)
+                    | Configure(_) => true,
+                    Task(_) | Restore(_) | Evict { .. } | AddCoordinator { .. } => false,
+                }
+            }
+            Self::Settings | Self::Roster { .. } | Self::Promotions { .. } | Self::Log { .. } => {
+                true
+            }
+            _ => false,
+        }
+    }
+}
+
 impl OperatorOptions {
     pub async fn run(self) -> anyhow::Result<()> {
-        let operator = Operator::from_session(self.client.open_session()?)?;
+        if !self.command.is_for_one_task() {
+            self.client.refuse_task()?;
+        }
+        let operator = Operator::from_session(self.client.open_task_session().await?)?;
         match self.command {
             OperatorCommand::Order(command) => command.run(&operator, &self.client).await,
             OperatorCommand::Propose(options) => options.run(&operator, &self.client).await,
@@ -275,6 +304,10 @@ impl OrderCommand {
     async fn run(self, operator: &Operator, client: &ClientOptions) -> anyhow::Result<()> {
         match self {
             Self::Start(options) => options.run(operator).await,
+            Self::Task(tasks::TaskCommand::List { json }) => {
+                tasks::print_tasks(operator.get_session(), json).await
+            }
+            Self::Task(command) => command.plan(operator).await?.run(operator).await,
             Self::Restore(options) => options.run(operator, client).await,
             Self::LoadModel(options) => options.run(operator).await,
             Self::Rollback(options) => options.run(operator).await,
@@ -315,6 +348,7 @@ impl OrderCommand {
         let mut plan = Plan::default();
         plan.operations = match self {
             Self::Start(options) => return options.plan(operator).await,
+            Self::Task(command) => return command.plan(operator).await,
             Self::Restore(options) => return Ok(options.plan(operator, client).await?.0),
             Self::LoadModel(options) => return options.plan(operator).await,
             Self::Rollback(options) => return options.plan(operator).await,
@@ -389,11 +423,14 @@ impl EvictionFlags {
 }
 
 fn print_done(operation: &Operation) -> anyhow::Result<()> {
-    match operation {
-        Operation::Enroll(banks) => print_line(format_args!("done: enroll {} banks", banks.len())),
-        Operation::Configure(_) => print_line("done: configure, from the next round on"),
-        operation => print_line(restore_text(&format!("done: {operation}"))),
-    }
+    let (task, operation) = operation.split_task();
+    let scope = task.map_or(String::new(), |task| format!("task {}: ", task.name));
+    let description = match operation {
+        Operation::Enroll(banks) => format!("enroll {} banks", banks.len()),
+        Operation::Configure(_) => "configure, from the next round on".into(),
+        operation => operation.to_string(),
+    };
+    print_line(restore_text(&format!("done: {scope}{description}")))
 }
 
 impl StartOptions {

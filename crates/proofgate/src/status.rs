@@ -48,7 +48,7 @@ fn parse_bank(text: &str) -> Result<BankId, std::num::ParseIntError> {
 impl StatusOptions {
     pub async fn run(mut self) -> anyhow::Result<()> {
         self.client = self.client.apply_shared_default();
-        let session = self.client.open_session()?;
+        let session = self.client.open_task_session().await?;
         let is_bank = session.get_identity().get_principal().role == Role::Bank;
         if is_bank && self.round.is_none() && self.bank.is_none() {
             return self.print_round_info(&session.get_round().await?);

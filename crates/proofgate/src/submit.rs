@@ -70,7 +70,9 @@ impl SubmitOptions {
             }
         }
 
-        let bank = Bank::open(&self.client.apply_bank_default().load_config()?)?;
+        let client = self.client.apply_bank_default();
+        let delivery = client.load_config()?.model_delivery;
+        let bank = Bank::from_session(client.open_task_session().await?, delivery)?;
         let (base, update) = (Arc::new(base), Arc::new(Update::from(update)));
         let find_receipt = || bank.find_update_receipt(base.clone(), update.clone());
         let report_earlier = async |accepted| {

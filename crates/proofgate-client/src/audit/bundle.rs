@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use proofgate_core::{
-    Announcement, Certificate, Committee, Endorsed, Signed, encoding, state::Order, v1, v1::Upgrade,
+    Announcement, Certificate, Committee, Digest, Endorsed, NamedTask, Signed, TaskId, encoding,
+    state::Order, v1, v1::Upgrade,
 };
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +56,25 @@ pub struct PublishedData {
     pub proofs: Option<Vec<Bytes>>,
 }
 
+/// Returns `orders` as `task` sees them, where `None` is the default task.
+pub(super) fn to_view(
+    orders: &[Arc<Signed<Order>>],
+    task: Option<TaskId>,
+) -> Vec<Arc<Signed<Order>>> {
+    Vec::from_iter(orders.iter().map(|order| order.clone().to_view(task)))
+}
+
 impl AuditBundle {
+    /// Returns the task of the round, if one of the unverified orders creates it in the cluster `cluster_id`.
+    pub(super) fn find_task(&self, cluster_id: Digest) -> Option<&NamedTask> {
+        let id = self.announcement.statement.get_round_id().task;
+        (self
+            .orders
+            .iter()
+            .filter_map(|it| it.statement.find_created_task()))
+        .find(|task| task.id == id && task.is_of_cluster(cluster_id))
+    }
+
     /// Returns the contents of a bundle file.
     pub fn encode(&self) -> Vec<u8> {
         [MAGIC, &encoding::encode_versioned(FORMAT_VERSION, self)].concat()

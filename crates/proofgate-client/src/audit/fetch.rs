@@ -19,7 +19,7 @@ use proofgate_proof::Parameters;
 use proofgate_proto::bank::{ListOrders, ReadProof};
 use proofgate_transport::{Code, Endpoint, Status, call_hedged};
 
-use super::bundle::{AuditBundle, PublishedData};
+use super::bundle::{AuditBundle, PublishedData, to_view};
 use crate::{
     Error, Session,
     failover::{Schedule, compute_backoff},
@@ -80,9 +80,9 @@ impl Session {
         orders: &[Arc<Signed<Order>>],
         round: u64,
     ) -> Result<Vec<Arc<Endorsed<Certificate>>>, Error> {
-        let mut certificates = Vec::new();
+        let (orders, mut certificates) = (to_view(orders, self.0.consortium.task), Vec::new());
         loop {
-            let missing = match select_excerpt(orders, &certificates, round) {
+            let missing = match select_excerpt(&orders, &certificates, round) {
                 Ok(excerpt) => return Ok(excerpt),
                 Err(MissingCertificate(missing)) => missing,
             };

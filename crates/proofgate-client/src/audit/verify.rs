@@ -19,13 +19,16 @@ use serde::Serialize;
 
 use super::{
     AuditError,
-    bundle::{AuditBundle, PublishedData},
+    bundle::{AuditBundle, PublishedData, to_view},
 };
 use crate::{chain::is_successor, delivery::derive_state};
 
 /// What a successful audit has established.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct AuditReport {
+    /// The name of the round's task, unless that is the default one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub task: Option<String>,
     /// The audited round.
     pub round: u64,
     /// Whether the round was published, and with how many participants, or aborted.
@@ -62,10 +65,13 @@ pub fn verify_with_certificates(
     receipt: Option<&Receipt>,
     verified: &[Arc<Endorsed<Certificate>>],
 ) -> Result<AuditReport, AuditError> {
+    let task = bundle.find_task(consortium.cluster_id);
+    let consortium = &task.map_or_else(|| consortium.clone(), |task| consortium.to_task(task.id));
+    let visible_orders = &to_view(&bundle.orders, consortium.task);
     let (changes, certificates) = (&bundle.committee_changes, &bundle.certificates);
     let committees = verify_excerpt(consortium, changes, certificates, verified)?;
     let last_round = certificates.last().map_or(0, |last| last.statement.round);
-    select_excerpt(&bundle.orders, certificates, last_round)
+    select_excerpt(visible_orders, certificates, last_round)
         .map_err(|missing| describe_gap(certificates, missing))?;
     let certificate = verify_announcement(&committees, bundle)?;
     let (round, announcement) = (certificate.round, &bundle.announcement.statement);
@@ -130,14 +136,14 @@ pub fn verify_with_certificates(
             announcement,
             (
                 &settings,
-                derive_model_round(&bundle.orders, &bundle.certificates, round, &settings),
+                derive_model_round(visible_orders, &bundle.certificates, round, &settings),
             ),
             (certificate, publication),
             data,
             (&participants, &classes),
         )?;
     }
-    verify_replacements(&bundle.orders, &bundle.certificates)?;
+    verify_replacements(visible_orders, &bundle.certificates)?;
     if let Some(orders) = &orders {
         verify_authorization(orders, certificate, &participants)?;
         // An eviction may abort the round of a replacement, which the next round then carries out.
@@ -151,6 +157,7 @@ pub fn verify_with_certificates(
     let weights = classes.assign_weights(banks.iter().copied());
     let get_weight = |&bank: &BankId| weights.get_weight(classes.get_class(bank));
     Ok(AuditReport {
+        task: task.map(|task| task.name.clone()),
         round,
         result: certificate.result.clone(),
         model_hash: certificate.state.model.hash,
@@ -255,7 +262,13 @@ fn verify_excerpt(
     verified: &[Arc<Endorsed<Certificate>>],
 ) -> Result<CommitteeChain, AuditError> {
     let mut committees = CommitteeChain::new(consortium);
-    for change in consortium.committee_changes.iter().chain(committee_changes) {
+    // A further task inherits only the cluster's changes before its creation.
+    let inherited_count = (consortium.task).map_or(u32::MAX, |task| task.get_committee_version());
+    let inherited = consortium
+        .committee_changes
+        .iter()
+        .take(inherited_count as usize);
+    for change in inherited.chain(committee_changes) {
         let version = change.statement.version;
         committees
             .extend(change.clone())

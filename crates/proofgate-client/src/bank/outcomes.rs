@@ -46,6 +46,7 @@ impl Bank {
         let file = ReceiptFile {
             accepted,
             committee_changes: committees.get_changes_after(0).to_vec(),
+            task: self.0.session.get_task_name(),
         };
         Ok(self.access_store(|store| store.save_receipt(file)).await?)
     }

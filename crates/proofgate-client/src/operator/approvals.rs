@@ -56,18 +56,20 @@ impl Proposals {
 impl Operator {
     /// Reads the open proposals and the operators' chain from every coordinator that answers.
     pub async fn list_proposals(&self) -> Result<Proposals, Error> {
+        let cluster = self.0.get_cluster();
         loop {
-            let (committees, lists) =
-                (self.0.get_committees(), self.call_all(ListProposals).await?);
+            let (committees, lists) = (
+                cluster.get_committees(),
+                self.call_all(ListProposals).await?,
+            );
             let restore = |list: &proofgate_proto::operator::ProposalList| {
-                ClusterState::restore_view(&self.0.0.consortium, &[&list.transcript])
+                ClusterState::restore_view(&cluster.0.consortium, &[&list.transcript])
             };
             let mut states = Vec::from_iter(lists.iter().map(restore));
             for state in &states {
-                self.0
-                    .learn_committees(state.committees.get_changes_after(0))?;
+                cluster.learn_committees(state.committees.get_changes_after(0))?;
             }
-            if self.0.get_committees() != committees {
+            if cluster.get_committees() != committees {
                 continue;
             }
             // A lying coordinator can answer with too few orders, or with one that it has kept from the others.
@@ -95,8 +97,10 @@ impl Operator {
     pub fn create_proposal(
         &self,
         Proposals { state, .. }: &Proposals,
-        mut operations: Vec<Operation>,
+        operations: Vec<Operation>,
     ) -> Result<SignedProposal, Error> {
+        let to_task = |operation: Operation| operation.to_task(self.0.get_task());
+        let mut operations = Vec::from_iter(operations.into_iter().map(to_task));
         let (consortium, admin) = (&self.0.0.consortium, self.0.get_identity().get_principal());
         (state.get_authority().check_role(admin, OperatorRole::Admin))?;
         if let [Operation::Evict(_)] = operations[..] {
@@ -146,7 +150,7 @@ impl Operator {
         // The chain decides what is left, since another operator may apply the same proposal.
         let mut failure = None;
         loop {
-            let chain = self.get_ordered_state().await?.chain;
+            let chain = self.to_cluster().get_ordered_state().await?.chain;
             let remaining = proposal.list_remaining(&chain);
             if let Some((remaining_count, error)) = failure.take()
                 && remaining_count == remaining.len()
@@ -160,7 +164,9 @@ impl Operator {
             let result = match operation.find_model() {
                 Some(_) => (self.send_model(operation, approvals, &find_files).await).map(drop),
                 // An abort that the signers dismiss is in the chain.
-                _ if matches!(remaining, [Operation::Abort { .. }]) => {
+                _ if remaining.len() == 1
+                    && matches!(operation.split_task().1, Operation::Abort { .. }) =>
+                {
                     return self.send_approved_order(operation, approvals).await;
                 }
                 _ => self.send_approved_order(operation, approvals).await,
@@ -192,7 +198,10 @@ impl Operator {
         &self,
         request: R,
     ) -> Result<Vec<R::Response>, Error> {
-        let (committees, timeout) = (self.0.get_committees(), self.0.0.timeouts.request);
+        let (committees, timeout) = (
+            self.0.get_cluster().get_committees(),
+            self.0.0.timeouts.request,
+        );
         let members = committees.get_latest().members.iter();
         let mut calls = FuturesUnordered::from_iter(members.map(async |member| {
             let (client, endpoint) = (self.0.get_client(), get_endpoint(member));

@@ -76,6 +76,13 @@ impl Operator {
             unix_time_s: get_unix_time_s(),
             nonce: rand::random(),
         };
+        if self.0.get_task().is_some() {
+            return Box::pin(
+                self.to_cluster()
+                    .run_approved_eviction(evicted, options, proposal),
+            )
+            .await;
+        }
         let (consortium, committees) = (self.0.0.consortium.clone(), self.0.get_committees());
         let mut driver = Driver::new(consortium, &committees, keys, evicted, options)
             .with_proposal(proposal)
@@ -163,8 +170,11 @@ impl Operator {
         &self,
         new: Member,
     ) -> Result<(Option<Operation>, Operation), Error> {
-        let (administration, committees) =
-            (self.get_administration().await?, self.0.get_committees());
+        let cluster = self.to_cluster();
+        let (administration, committees) = (
+            cluster.get_administration().await?,
+            cluster.0.get_committees(),
+        );
         let mut members = committees
             .get_latest()
             .members

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use proofgate_core::{
-    Digest, ModelState, Signed,
+    Digest, ModelState, NamedTask, Signed,
     state::{Approvals, Operation, Order},
 };
 use proofgate_model::{Model, OptimizerState};
@@ -36,31 +36,35 @@ pub fn get_model_files(model: &Model, optimizer_state: &OptimizerState) -> Model
 /// The orders of one command. They share an id, so at most one of them is logged.
 struct OrderAttempts {
     id: Digest,
+    /// The task of an operation that names none.
+    task: Option<NamedTask>,
     approvals: Option<Approvals>,
     signed: Vec<Arc<Signed<Order>>>,
 }
 
-impl OrderAttempts {
-    fn new(approvals: Option<Approvals>) -> Self {
-        Self {
+impl Operator {
+    /// Returns the operator that sends the orders of all tasks, since they are in one chain, and a new command for it.
+    fn begin_order(&self, approvals: Option<Approvals>) -> (Self, OrderAttempts) {
+        let attempts = OrderAttempts {
             id: Digest(rand::random()),
+            // The steps of a proposal name their tasks.
+            task: self.0.get_task().filter(|_| approvals.is_none()).cloned(),
             approvals,
             signed: Vec::new(),
-        }
+        };
+        (self.to_cluster(), attempts)
     }
-}
 
-impl Operator {
     /// Applies an operation that depends on the cluster's state, and returns it. `create_operation` runs
     /// again whenever another order comes first, so that the operation does not undo that order.
     pub async fn operate_on_head<F: Future<Output = Result<Operation, Error>>>(
         &self,
         create_operation: impl Fn() -> F,
     ) -> Result<Operation, Error> {
-        let mut attempts = OrderAttempts::new(None);
-        let send = self.send_attempts(&mut attempts, create_operation, Schedule::BULK, Operate);
+        let (cluster, mut attempts) = self.begin_order(None);
+        let send = cluster.send_attempts(&mut attempts, create_operation, Schedule::BULK, Operate);
         let result = send.await;
-        self.finish_order(attempts, result).await
+        cluster.finish_order(attempts, result).await
     }
 
     /// Signs `operation` for the head of the chain, and again whenever another order comes first.
@@ -75,10 +79,10 @@ impl Operator {
         approvals: Option<Approvals>,
     ) -> Result<(), Error> {
         let create_operation = || std::future::ready(Ok(operation.clone()));
-        let mut attempts = OrderAttempts::new(approvals);
-        let send = self.send_attempts(&mut attempts, create_operation, Schedule::BULK, Operate);
+        let (cluster, mut attempts) = self.begin_order(approvals);
+        let send = cluster.send_attempts(&mut attempts, create_operation, Schedule::BULK, Operate);
         let result = send.await;
-        self.finish_order(attempts, result).await.map(drop)
+        cluster.finish_order(attempts, result).await.map(drop)
     }
 
     /// Does the same as [`Self::send_approved_order`], and returns the id of the order. `find_files` is called only if
@@ -98,10 +102,10 @@ impl Operator {
             ..Schedule::BULK
         };
         let create_operation = || std::future::ready(Ok(operation.clone()));
-        let mut targets = self.0.list_coordinators(None).into_iter();
-        let (mut attempts, mut upload_error) = (OrderAttempts::new(approvals), None);
+        let (cluster, mut attempts) = self.begin_order(approvals);
+        let (mut targets, mut upload_error) = (cluster.0.list_coordinators(None).into_iter(), None);
         let result = loop {
-            let send = self.send_attempts(&mut attempts, create_operation, schedule, LoadModel);
+            let send = cluster.send_attempts(&mut attempts, create_operation, schedule, LoadModel);
             let error = match send.await {
                 Err(
                     error @ Error::Rejected {
@@ -126,7 +130,7 @@ impl Operator {
             }
         };
         let id = attempts.id;
-        self.finish_order(attempts, result).await.map(|_| id)
+        cluster.finish_order(attempts, result).await.map(|_| id)
     }
 
     /// Sends `order` with `blobs`. It may take any time, as long as it advances.
@@ -168,7 +172,7 @@ impl Operator {
         }
     }
 
-    /// Returns the applied operation. Coordinators refuse some orders before they log them, so a refusal
+    /// Returns the applied operation, without its task. Coordinators refuse some orders before they log them, so a refusal
     /// is logged here, unless the log has the order already.
     async fn finish_order(
         &self,
@@ -178,7 +182,8 @@ impl Operator {
         let Some(last) = attempts.signed.last().cloned() else {
             return Err(result.expect_err("no order was signed"));
         };
-        let operation = last.statement.operation.clone();
+        let (task, operation) = last.statement.operation.split_task();
+        let operation = operation.clone();
         let cause = match result {
             Ok(()) => {
                 self.save_confirmed_order(attempts.id).await;
@@ -209,7 +214,7 @@ impl Operator {
             description: operation.to_string(),
             cause: cause.clone(),
         };
-        attempts.approvals = None;
+        (attempts.task, attempts.approvals) = (task.cloned(), None);
         let create_record = || std::future::ready(Ok(record.clone()));
         match (self.send_attempts(&mut attempts, create_record, Schedule::BULK, Operate)).await {
             // A third coordinator has logged the order itself first.
@@ -288,7 +293,7 @@ impl Operator {
         create_operation: impl Fn() -> F,
     ) -> Result<Arc<Signed<Order>>, Error> {
         let head = self.get_chain_head().await?;
-        let operation = create_operation().await?;
+        let operation = create_operation().await?.to_task(attempts.task.as_ref());
         if head.is_none() && !matches!(operation, Operation::Upgrade(_)) {
             return Err(Error::OperationRefused(AWAITS_UPGRADE.into()));
         }

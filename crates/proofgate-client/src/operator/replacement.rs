@@ -1,7 +1,7 @@
 //! Replaces the model of a cluster whose rounds have begun.
 
 use proofgate_core::{
-    BlobRef, ModelState,
+    BlobRef, DEFAULT_TASK_NAME, ModelState,
     state::{ModelChange, Operation, OperationError, Order, Phase, SignedProposal},
 };
 use proofgate_model::{Model, OptimizerState};
@@ -103,14 +103,16 @@ impl Operator {
         &self,
         proposal: &SignedProposal,
     ) -> Result<Option<ReplacementProgress>, Error> {
-        let Some(&Operation::ReplaceModel(change)) = proposal.operations.last() else {
+        let last = proposal.operations.last().map(Operation::split_task);
+        let Some((task, &Operation::ReplaceModel(change))) = last else {
             return Ok(None);
         };
+        let operator = (self.select_task(task.map_or(DEFAULT_TASK_NAME, |it| &it.name))).await?;
         let is_step = |order: &Order| order.is_step_of(&proposal.approvals.proposal);
-        let ordered = self.find_ordered_change(change, is_step).await?;
+        let ordered = operator.find_ordered_change(change, is_step).await?;
         Ok(Some(match change.source_round {
-            Some(round) => self.complete_rollback(ordered, round).await?,
-            None => self.follow_change(ordered).await?,
+            Some(round) => operator.complete_rollback(ordered, round).await?,
+            None => operator.follow_change(ordered).await?,
         }))
     }
 

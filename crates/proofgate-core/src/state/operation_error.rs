@@ -120,6 +120,8 @@ pub enum OperationError {
     NoTasksInVersion1,
     #[error("the committee has changed since the task was proposed; create it again")]
     StaleTask,
+    #[error("the id of the task {0:?} is not derived from that name and this cluster")]
+    InvalidTaskId(String),
     #[error(
         "the task {0:?} still runs a round under the previous committee; wait for that round, or abort it, or finish the task"
     )]

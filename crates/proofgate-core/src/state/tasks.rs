@@ -187,6 +187,8 @@ impl ClusterState {
             Err(OperationError::TaskExists(task.name.clone()))
         } else if self.tasks.len() >= MAX_TASK_COUNT {
             Err(OperationError::TooManyTasks)
+        } else if !task.is_of_cluster(self.committees.get_cluster_id()) {
+            Err(OperationError::InvalidTaskId(task.name.clone()))
         } else if task.id.get_committee_version() != self.committees.get_latest().version {
             Err(OperationError::StaleTask)
         } else {

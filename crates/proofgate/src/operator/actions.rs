@@ -16,6 +16,7 @@ use proofgate_core::{
 use proofgate_proto::{load_consortium, read_toml};
 use proofgate_transport::Peer;
 
+use super::bank_list::BankList;
 use crate::{
     client_options::ClientOptions,
     consortium::read_operator_key,
@@ -29,8 +30,11 @@ pub enum Action {
     /// Add banks, from the next round on; one invalid certificate refuses all
     Enroll {
         /// The banks' certificates, or directories of them; PEM or DER
-        #[arg(required = true)]
+        #[arg(required_unless_present = "banks")]
         certificates: Vec<PathBuf>,
+        /// With --task, in place of certificates: the ids of banks that the cluster has enrolled, such as 1-20,35, or all
+        #[arg(long, value_name = "LIST", conflicts_with = "certificates")]
+        banks: Option<BankList>,
     },
     /// Weight each bank's update by its size, from the next round on. Every member can read the sizes
     SetSizes {
@@ -124,13 +128,30 @@ pub enum Action {
 }
 
 impl Action {
+    pub fn is_for_one_task(&self) -> bool {
+        use Action::*;
+        matches!(
+            self,
+            Enroll { .. } | SetSizes { .. } | RemoveSizes | Pause | Resume { .. } | Abort { .. }
+        )
+    }
+
     pub async fn into_operation(
         self,
         operator: &Operator,
         client: &ClientOptions,
     ) -> anyhow::Result<Operation> {
         Ok(match self {
-            Self::Enroll { certificates } => {
+            Self::Enroll {
+                banks: Some(banks), ..
+            } => {
+                ensure!(
+                    operator.get_session().get_task().is_some(),
+                    "--banks needs --task; a new bank of the cluster is enrolled by its certificate"
+                );
+                Operation::Enroll(banks.resolve_keys(operator).await?)
+            }
+            Self::Enroll { certificates, .. } => {
                 Operation::Enroll(read_bank_keys(operator, &certificates)?)
             }
             Self::SetSizes { file } => Operation::SetSizes(Some(BankSizes {

@@ -91,6 +91,11 @@ impl ConfigureOptions {
         Ok(new)
     }
 
+    /// Returns the default settings with the changes, for a new task.
+    pub fn apply_to_defaults(&self) -> anyhow::Result<RoundSettings> {
+        merge_settings(&RoundSettings::default(), &[], self.read_changes()?)
+    }
+
     fn read_changes(&self) -> anyhow::Result<Table> {
         let Some(path) = &self.settings else {
             return Ok(Table::new());

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use proofgate_client::{Operator, Proposals};
 use proofgate_core::{
-    Digest, ModelState, OperatorRole, encoding,
+    DEFAULT_TASK_NAME, Digest, ModelState, OperatorRole, RoundSettings, encoding,
     state::{AuthorityError, Operation, OperationError, Promotion, SignedProposal},
     text::escape_text,
 };
@@ -32,7 +32,7 @@ const ID_LENGTH: usize = 32;
 #[derive(Args)]
 pub struct ProposeOptions {
     #[command(subcommand)]
-    command: OrderCommand,
+    pub(super) command: OrderCommand,
     /// Write the proposal to this file, for `approve FILE`, instead of giving it to the coordinators
     #[arg(long, value_name = "FILE", global = true)]
     output: Option<PathBuf>,
@@ -128,16 +128,10 @@ impl ApproveOptions {
         let approved_count = state.operator_chain.list_approved_orders().count() as u64;
         check_approved_count(&proposal, approved_count)?;
         // Nobody can compare a hash by eye with that of a round.
-        let own_task = operator
-            .get_session()
-            .get_committees()
-            .get_latest()
-            .cluster_id;
-        for promotion in list_own_promotions(&proposal)? {
-            let (round, tag) = (promotion.round, &promotion.tag);
+        for (task, promotion) in list_own_promotions(&proposal)? {
+            let (round, operator) = (promotion.round, operator.select_task(task).await?);
             ensure!(
-                promotion.source_cluster != own_task
-                    || operator.create_promotion(round, tag).await? == *promotion,
+                operator.create_promotion(round, &promotion.tag).await? == *promotion,
                 OperationError::UncertifiedModel(round)
             );
         }
@@ -293,16 +287,16 @@ fn check_approved_count(proposal: &SignedProposal, expected: u64) -> anyhow::Res
     Ok(())
 }
 
-/// Lists the promotions in `proposal` of models that their own tasks have trained. No certificate checks any other, so
-/// it fails for one unless the proposal is a restore, which loads the initial model.
-fn list_own_promotions(proposal: &SignedProposal) -> anyhow::Result<Vec<&Promotion>> {
+/// Lists the promotions in `proposal` of models that their own tasks have trained, with the names of those. No certificate
+/// checks any other, so it fails for one unless the proposal is a restore, which loads the initial model.
+fn list_own_promotions(proposal: &SignedProposal) -> anyhow::Result<Vec<(&str, &Promotion)>> {
     let (mut promotions, mut restored_tasks) = (Vec::new(), Vec::new());
     for (task, operation) in proposal.operations.iter().map(Operation::split_task) {
         let id = task.map_or(proposal.approvals.proposal.cluster_id, |it| Digest(it.id.0));
         match operation {
             Operation::LoadModel { .. } => restored_tasks.push(id),
             Operation::Promote(promotion) if promotion.source_cluster == id => {
-                promotions.push(promotion)
+                promotions.push((task.map_or(DEFAULT_TASK_NAME, |it| &it.name), promotion))
             }
             Operation::Promote(_) => ensure!(
                 restored_tasks.contains(&id),
@@ -316,7 +310,7 @@ fn list_own_promotions(proposal: &SignedProposal) -> anyhow::Result<Vec<&Promoti
 
 /// Returns whether `operation` names a model that the cluster cannot have.
 fn needs_model_file(operation: &Operation) -> bool {
-    match operation {
+    match operation.split_task().1 {
         Operation::LoadModel { .. } => true,
         Operation::ReplaceModel(change) => change.source_round.is_none(),
         _ => false,
@@ -348,8 +342,13 @@ fn print_proposal(proposal: &SignedProposal, proposals: Option<&Proposals>) -> a
     for (operation, step) in proposal.operations.iter().zip(1..) {
         let summary = escape_text(&operation.to_string()).to_string();
         print_line(format_args!("step {step}: {summary:.160}"))?;
-        if let (Operation::Configure(new), Some(Proposals { state, .. })) = (operation, proposals) {
-            (describe_differences(&state.settings, new)?.iter())
+        if let ((task, Operation::Configure(new)), Some(Proposals { state, .. })) =
+            (operation.split_task(), proposals)
+        {
+            // An earlier step may create the task.
+            let state = task.map_or(Some(state), |task| state.find_task(task.id));
+            let old = state.map_or_else(RoundSettings::default, |state| state.settings.clone());
+            (describe_differences(&old, new)?.iter())
                 .try_for_each(|it| print_line(format_args!("  changes {}", escape_text(it))))?;
         }
         (serde_json::to_string_pretty(operation)?.lines())

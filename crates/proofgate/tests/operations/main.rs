@@ -33,5 +33,6 @@ mod salvage;
 mod setup;
 mod sizes;
 mod support;
+mod tasks;
 mod tokens;
 mod unknown_keys;
