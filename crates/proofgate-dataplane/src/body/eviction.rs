@@ -3,14 +3,14 @@
 //! Near the limit, blocks are spilled in the background. At the limit, settled bodies are dropped, so a transfer waits
 //! for the disk only if bodies that the round needs fill the memory.
 //!
-//! A spill is one direct write of one block at a time, and is never synced. So the disk has no backlog of dirty
-//! pages, and another file's sync waits for one block at most.
+//! Spills are direct writes, one at a time, and are never synced. So the disk has no backlog of dirty pages, and
+//! another file's sync waits for one write at most.
 
 use std::{
     convert::Infallible,
     fs::{self, File},
-    io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    io::{self, IoSlice},
+    os::unix::fs::OpenOptionsExt,
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering::Relaxed},
@@ -34,6 +34,8 @@ use crate::{
 
 /// Spills begin when less than this fraction of the limit is free.
 const HEADROOM_DIVISOR: usize = 8;
+/// The blocks of one write, which takes 8 ms at 125 MiB/s. The disk is idle between two writes.
+const WRITE_BLOCK_COUNT: usize = 4;
 
 pub(super) struct Evictor {
     resources: Arc<Resources>,
@@ -78,7 +80,7 @@ impl Evictor {
 
     /// Returns the newest settled body in memory. The oldest is being spilled.
     fn find_droppable(&self) -> Option<Arc<Record>> {
-        (self.list_records()).rfind(|it| it.is_settled() && it.find_resident_block().is_some())
+        (self.list_records()).rfind(|it| it.is_settled() && !it.find_resident_blocks().is_empty())
     }
 
     /// Returns once `record` may take a further block. It may if none of its blocks is in memory, so that every
@@ -92,7 +94,7 @@ impl Evictor {
         let wait = async {
             loop {
                 let released = pool.released.notified();
-                if !pool.is_over_limit() || record.find_resident_block().is_none() {
+                if !pool.is_over_limit() || record.find_resident_blocks().is_empty() {
                     return Ok(());
                 }
                 if let Some(settled) = self.find_droppable() {
@@ -130,35 +132,56 @@ impl Evictor {
         }
     }
 
-    /// Spills the bodies that will be read last, if at all.
+    /// Spills the bodies that will be read last, if at all. A partial body first collects a whole write.
     fn spill_until_headroom(&self) -> io::Result<()> {
         while self.is_near_limit() {
-            let resident = (self.list_records()).filter(|it| it.find_resident_block().is_some());
-            let Some(record) = resident.min_by_key(|it| (!it.is_settled(), it.is_stored())) else {
+            let resident = self
+                .list_records()
+                .map(|it| (it.find_resident_blocks(), it));
+            let resident = resident.filter(|(indices, _)| !indices.is_empty());
+            let Some((indices, record)) = resident.min_by_key(|(indices, it)| {
+                let is_short = !it.is_stored() && indices.len() < WRITE_BLOCK_COUNT;
+                (!it.is_settled(), is_short, it.is_stored())
+            }) else {
                 break;
             };
-            while let Some((index, pages)) = record.find_resident_block() {
-                self.health
-                    .run_write(|| self.write_block(&record, index, &pages))?;
-                self.spilled_bytes.fetch_add(pages.len() as u64, Relaxed);
-                record.mark_spilled(index, pages);
+            for first in indices.clone().step_by(WRITE_BLOCK_COUNT) {
+                let written = (first..indices.end).take(WRITE_BLOCK_COUNT);
+                let blocks = Vec::from_iter(written.map_while(|index| record.find_pages(index)));
+                if blocks.is_empty() {
+                    break;
+                }
+                (self.health).run_write(|| self.write_blocks(&record, first, &blocks))?;
+                for (index, pages) in (first..).zip(blocks) {
+                    self.spilled_bytes.fetch_add(pages.len() as u64, Relaxed);
+                    record.mark_spilled(index, pages);
+                }
             }
         }
         Ok(())
     }
 
-    fn write_block(&self, record: &Record, index: usize, pages: &Bytes) -> io::Result<()> {
+    /// Writes the `blocks` of `record` from `index` on.
+    fn write_blocks(&self, record: &Record, index: usize, blocks: &[Bytes]) -> io::Result<()> {
         self.resources.observer.inject_fault("spill_write")?;
         let (path, offset) = &record.file;
         let directory = path.parent().expect("a spill file is in a directory");
         fs::create_dir_all(directory)?;
-        self.resources.check_free_space(directory, pages.len())?;
+        let length = blocks.iter().map(Bytes::len).sum();
+        self.resources.check_free_space(directory, length)?;
         let mut options = File::options();
         let file = options.write(true).create(true).mode(0o600).open(path)?;
         // A file system without direct I/O refuses the flag, and uses the page cache.
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
-        file.write_all_at(pages, offset + (index * BLOCK_BYTES) as u64)
+        let slices = Vec::from_iter(blocks.iter().map(|pages| IoSlice::new(pages)));
+        let position = offset + (index * BLOCK_BYTES) as u64;
+        match rustix::io::pwritev(&file, &slices, position)? {
+            written if written == length => Ok(()),
+            written => Err(io::Error::other(format!(
+                "wrote {written} of {length} bytes"
+            ))),
+        }
     }
 
     /// Drops interrupted uploads while the memory is over its limit, since their last block and their digest cannot be

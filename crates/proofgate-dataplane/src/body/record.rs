@@ -120,14 +120,17 @@ impl Record {
         });
     }
 
-    /// Returns the index and the pages of the first block that is in memory.
-    pub(super) fn find_resident_block(&self) -> Option<(usize, Bytes)> {
+    /// Returns the indices of the blocks that are in memory. Blocks are spilled in order.
+    pub(super) fn find_resident_blocks(&self) -> Range<usize> {
         let blocks = self.blocks.borrow();
-        let blocks = blocks.as_ref()?;
-        // Blocks are spilled in order.
-        let index = blocks.partition_point(|it| matches!(it.location, Location::File(_)));
-        match &blocks.get(index)?.location {
-            Location::Memory(pages) => Some((index, pages.clone())),
+        let blocks = blocks.as_deref().unwrap_or_default();
+        blocks.partition_point(|it| matches!(it.location, Location::File(_)))..blocks.len()
+    }
+
+    /// Returns the pages of block `index` if they are in memory.
+    pub(super) fn find_pages(&self, index: usize) -> Option<Bytes> {
+        match &self.blocks.borrow().as_ref()?[index].location {
+            Location::Memory(pages) => Some(pages.clone()),
             Location::File(_) => None,
         }
     }
