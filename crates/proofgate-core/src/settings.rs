@@ -61,6 +61,9 @@ pub struct RoundSettings {
     /// are always allowed. The default is a quarter of `duration`, or those two windows if `silence_timeout` is set.
     #[serde(with = "crate::duration::optional")]
     pub upload_limit: Option<Duration>,
+    /// Whether a round closes as soon as every bank of its roster is accepted. It saves the rest of `duration`, and is
+    /// off by default because banks plan by the deadline. Turn it on if all banks submit at once; see journal/tasks.md.
+    pub early_close: bool,
     /// With fewer accepted updates, a round is aborted and nothing is unmasked. The default is half
     /// of the roster, and at least the consortium's floor.
     pub min_participants: Option<u32>,
@@ -95,6 +98,7 @@ enum CanonicalOptions {
     RetainProofs,
     WithSilenceTimeout(bool, Duration),
     WithUploadLimit(bool, Option<Duration>, Duration),
+    WithEarlyClose(bool, Option<Duration>, Option<Duration>),
 }
 
 impl Serialize for RoundSettings {
@@ -110,6 +114,9 @@ impl Serialize for RoundSettings {
             verdict_quorum: self.verdict_quorum,
             retained_rounds: self.retained_rounds,
             options: match (self.retain_proofs, self.silence_timeout, self.upload_limit) {
+                (retains, timeout, limit) if self.early_close => {
+                    CanonicalOptions::WithEarlyClose(retains, timeout, limit)
+                }
                 (false, None, None) => CanonicalOptions::DeleteProofs,
                 (true, None, None) => CanonicalOptions::RetainProofs,
                 (retains, Some(timeout), None) => {
@@ -131,6 +138,7 @@ impl<'de> Deserialize<'de> for RoundSettings {
             return Self::deserialize(deserializer);
         }
         let settings = CanonicalSettings::deserialize(deserializer)?;
+        let early_close = matches!(settings.options, CanonicalOptions::WithEarlyClose(..));
         let (retain_proofs, silence_timeout, upload_limit) = match settings.options {
             CanonicalOptions::DeleteProofs => (false, None, None),
             CanonicalOptions::RetainProofs => (true, None, None),
@@ -140,6 +148,7 @@ impl<'de> Deserialize<'de> for RoundSettings {
             CanonicalOptions::WithUploadLimit(retains, timeout, limit) => {
                 (retains, timeout, Some(limit))
             }
+            CanonicalOptions::WithEarlyClose(retains, timeout, limit) => (retains, timeout, limit),
         };
         Ok(Self {
             duration: settings.duration,
@@ -147,6 +156,7 @@ impl<'de> Deserialize<'de> for RoundSettings {
             min_upload_rate: settings.min_upload_rate,
             silence_timeout,
             upload_limit,
+            early_close,
             min_participants: settings.min_participants,
             verdict_quorum: settings.verdict_quorum,
             retained_rounds: settings.retained_rounds,
@@ -164,6 +174,7 @@ impl Default for RoundSettings {
             min_upload_rate: 500_000,
             silence_timeout: None,
             upload_limit: None,
+            early_close: false,
             min_participants: None,
             verdict_quorum: 2,
             retained_rounds: 12,

@@ -15,7 +15,8 @@ use crate::{
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct OrderRecord {
     orders: Vec<Arc<Signed<Order>>>,
-    /// For each order, the first round that had not opened when it was recorded.
+    /// For each order, the first round that had not opened when it was applied. An [inherited](Self::inherit_orders)
+    /// order has none until then.
     first_rounds: Vec<u64>,
 }
 
@@ -72,19 +73,28 @@ impl OrderRecord {
     /// Returns the record of the chain in `state`, if that covers this one and differs from it.
     fn extend(&self, state: &ClusterState) -> Option<Self> {
         let orders = state.operator_chain.get_orders();
-        let is_new =
-            orders.last().map(|it| it.signature) != self.orders.last().map(|it| it.signature);
+        let is_new = self.first_rounds.len() < self.orders.len()
+            || orders.last().map(|it| it.signature) != self.orders.last().map(|it| it.signature);
         (is_new && self.is_covered_by(&state.operator_chain)).then_some(())?;
+        let mut extended = self.with_orders(orders);
+        (extended.first_rounds).resize(orders.len(), state.get_next_round_number());
+        Some(extended)
+    }
+
+    /// Returns this record of a further task with the orders of `cluster`, the default task's record, if that is later.
+    /// A coordinator confirms orders also while the task's signer is not open.
+    pub fn inherit_orders(&self, cluster: &Self) -> Option<Self> {
+        let get_position = |record: &Self| (record.get_epoch(), record.orders.len());
+        (get_position(cluster) > get_position(self)).then(|| self.with_orders(&cluster.orders))
+    }
+
+    fn with_orders(&self, orders: &[Arc<Signed<Order>>]) -> Self {
         let pairs = orders.iter().zip(&self.orders);
-        let common =
-            pairs.take_while(|(applied, recorded)| applied.signature == recorded.signature);
-        let mut first_rounds =
-            Vec::from_iter(self.first_rounds.iter().copied().take(common.count()));
-        first_rounds.resize(orders.len(), state.get_next_round_number());
-        Some(Self {
+        let common_count = (pairs.take_while(|(new, old)| new.signature == old.signature)).count();
+        Self {
             orders: orders.to_vec(),
-            first_rounds,
-        })
+            first_rounds: Vec::from_iter(self.first_rounds.iter().copied().take(common_count)),
+        }
     }
 
     /// Returns whether `announcement` names each order that was recorded before its round opened, or a later one of `chain`.

@@ -138,17 +138,19 @@ impl OperatorChain {
     }
 
     /// Returns whether the cluster has run since the eviction of `proposal`. Until then the eviction may need further
-    /// attempts, each with an order of its own, and with a pause if it may have lost orders.
+    /// attempts, each with an order of its own, and with a pause of each task if it may have lost orders.
     pub(super) fn has_completed_eviction(&self, proposal: &Proposal) -> bool {
+        // A sealed order may be a pause, and every task's view must give the same result.
+        let may_be_pause = |order: &Order| match order.get_signed_operation() {
+            Operation::ForTask(_) | Operation::Sealed(_) => order.approvals.is_none(),
+            operation => *operation == Operation::Pause,
+        };
         let orders = self.orders.iter().map(|order| &order.statement);
         orders
             .skip_while(|it| {
                 !(it.is_step_of(proposal) && matches!(it.operation, Operation::Evict(_)))
             })
-            .any(|it| {
-                !it.is_step_of(proposal)
-                    && *it.get_signed_operation().split_task().1 != Operation::Pause
-            })
+            .any(|it| !it.is_step_of(proposal) && !may_be_pause(it))
     }
 }
 

@@ -122,6 +122,11 @@ impl RoundClock {
         self.overrun_ms = 0;
     }
 
+    /// Moves the deadline to the present round time.
+    pub(super) fn end_now(&mut self) {
+        (self.duration_ms, self.extension_ms, self.overrun_ms) = (self.elapsed_ms, 0, 0);
+    }
+
     /// Advances the time of an open round.
     pub(super) fn tick_before_deadline(&mut self, tick: Tick) {
         let max_tick = Timeouts::from_round_trip_ms(tick.round_trip_ms).max_tick;

@@ -211,6 +211,7 @@ impl ClusterState {
     /// Makes the transitions that need no command.
     fn advance(&mut self, changes: &mut Changes) {
         if let Some(round) = &mut self.round {
+            round.close_early(&self.roster);
             round.enforce_min_participants(changes);
         }
         self.archive_certified_round();
@@ -236,6 +237,11 @@ impl ClusterState {
     /// Returns the number of the next round to open.
     pub fn get_next_round_number(&self) -> u64 {
         self.certificates.len() as u64 + 1 + u64::from(self.round.is_some())
+    }
+
+    /// Returns whether the banks have set the pace of the latest ended round: it had `early_close`, and was published.
+    pub fn is_paced_by_banks(&self) -> bool {
+        (self.archive.back()).is_some_and(|it| it.settings.early_close && it.phase == Phase::Published)
     }
 
     /// Returns the plan of the round in progress, or else of the next one, if a model is loaded.

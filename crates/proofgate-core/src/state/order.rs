@@ -240,7 +240,9 @@ impl OperatorChain {
 
     /// Appends `order`, which is verified, names the head and has taken effect.
     pub(crate) fn push(&mut self, order: Arc<Signed<Order>>) {
-        if order.statement.approvals.is_none() && self.get_approval_threshold() > 1 {
+        // A sealed order can be longer than the original, and no replay may count more than the cluster did.
+        let is_sealed = matches!(order.statement.get_signed_operation(), Operation::Sealed(_));
+        if order.statement.approvals.is_none() && self.get_approval_threshold() > 1 && !is_sealed {
             *self.unapproved_bytes.entry(order.signer).or_default() +=
                 encoding::count_bytes(&order) as u64;
         }

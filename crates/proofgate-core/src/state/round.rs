@@ -10,7 +10,7 @@ use proofgate_proof::{Parameters, RoundContext};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CheckedFold, ExtensionCause, Fold, Ledger, RoundClock, RoundCommand, changes::Changes,
+    CheckedFold, ExtensionCause, Fold, Ledger, Roster, RoundClock, RoundCommand, changes::Changes,
     subject::AbortStep,
 };
 use crate::{
@@ -180,6 +180,22 @@ impl Round {
     pub(super) fn begin_term(&mut self) {
         if self.phase == Phase::Open {
             self.clock.extend_deadline(ExtensionCause::NewTerm);
+        }
+    }
+
+    /// Closes an open round with `early_close` once every bank of `roster` that may take part is accepted.
+    pub(super) fn close_early(&mut self, roster: &Roster) {
+        let (ledger, number) = (&self.ledger, self.get_number());
+        let is_complete = self.settings.early_close
+            && self.phase == Phase::Open
+            && ledger.get_pending_count() == 0
+            && ledger.get_accepted_count() >= self.announcement.statement.min_participants
+            && (roster.banks.iter()).all(|(&bank, enrollment)| {
+                enrollment.first_round > number || ledger.find_accepted(bank).is_some()
+            });
+        if is_complete {
+            self.clock.end_now();
+            self.phase = Phase::Closed;
         }
     }
 

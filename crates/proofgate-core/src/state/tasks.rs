@@ -9,7 +9,7 @@ use super::{
     Changes, ClusterState, Command, Exclusions, Operation, OperationError, Roster, TaskOperation,
     operate::OrderRules,
 };
-use crate::{DEFAULT_TASK_NAME, Digest, MAX_TASK_COUNT, NamedTask, RoundSettings, TaskId};
+use crate::{CoordinatorId, DEFAULT_TASK_NAME, Digest, MAX_TASK_COUNT, NamedTask, RoundSettings, TaskId};
 
 impl ClusterState {
     /// Returns whether this is the state of the cluster, and not that of a further task.
@@ -42,13 +42,17 @@ impl ClusterState {
         }
     }
 
-    /// Returns a task that has yet to hand over to the cluster's committee. Nothing waits for a finished one.
+    /// Returns a task that has yet to hand over to the cluster's committee. Nothing waits for one that has ended.
     pub fn find_lagging_task(&self) -> Option<&Self> {
         let version = self.committees.get_latest().version;
-        (self.tasks.values()).find(|task| {
-            task.committees.get_latest().version < version
-                && !task.operator_chain.is_task_finished()
-        })
+        (self.tasks.values())
+            .find(|task| task.committees.get_latest().version < version && !task.has_ended())
+    }
+
+    /// Returns whether a task has yet to hand over to the new member `id`, which gets its vote only after that.
+    pub fn has_task_without(&self, id: CoordinatorId) -> bool {
+        (self.find_lagging_task())
+            .is_some_and(|task| task.committees.get_latest().find_member(id).is_none())
     }
 
     /// Applies one committed command of `task`. One of an unknown task changes nothing.
@@ -87,8 +91,14 @@ impl ClusterState {
 
     /// Returns the state of `task` before the order that creates it.
     pub(super) fn create_task(&self, task: TaskId) -> Self {
+        // A replay of the task's view knows only those revoked keys that an order lists.
+        let orders = self.operator_chain.get_orders().iter();
+        let revoked_keys = orders.filter_map(|order| match &order.statement.operation {
+            Operation::RevokeKeys(keys) | Operation::RestateRevokedKeys(keys) => Some(keys),
+            _ => None,
+        });
         let exclusions = Exclusions {
-            revoked_keys: Default::default(),
+            revoked_keys: revoked_keys.flatten().copied().collect(),
             ..self.roster.exclusions.clone()
         };
         Self {

@@ -129,6 +129,7 @@ impl Generator {
             min_upload_rate: self.vary_value(usual.min_upload_rate, Self::draw_u32),
             silence_timeout: self.draw_option(0.1, Self::draw_duration),
             upload_limit: self.draw_option(0.1, Self::draw_duration),
+            early_close: self.draw_option(0.3, |_| ()).is_some(),
             min_participants: self.draw_option(0.2, Self::draw_u32),
             verdict_quorum: self.vary_value(usual.verdict_quorum, Self::draw_u32),
             retained_rounds: self.draw_option(0.4, Self::draw_u32).unwrap_or(2),

@@ -116,6 +116,7 @@ impl Cluster {
         self.state.verify_evidence(&self.consortium).unwrap();
         let decoded = ClusterState::decode(self.state.encode().into()).unwrap();
         assert_eq!(decoded, self.state);
+        check_public_views(&self.consortium, &self.state);
         expected
     }
 
@@ -430,6 +431,27 @@ fn orders_do_not_verify_under_a_consortium_with_a_lower_threshold() {
     let mut consortium = create_shared_consortium();
     consortium.approval_threshold = Some(1);
     assert!(cluster.state.verify_evidence(&consortium).is_err());
+}
+
+/// A sealed pause is longer than the original.
+#[test]
+fn orders_within_the_quota_replay_in_the_view_of_every_task() {
+    let mut cluster = Cluster::new(create_shared_consortium());
+    let task = create_task(&cluster.state, "wire");
+    let creation = Operation::CreateTask.to_task(Some(&task));
+    cluster.order_approved(&[1, 2], &creation).unwrap();
+    let large = Operation::Register(vec![create_registration(get_verifier(1), 4); 1_800]);
+    let large_count = (16 << 20) / encoding::encode(&cluster.sign_order(4, &large, None)).len() - 1;
+    let pauses = std::iter::repeat(Operation::Pause.to_task(Some(&task)));
+    for operation in std::iter::repeat_n(large, large_count).chain(pauses) {
+        let order = cluster.sign_order(4, &operation, None);
+        if let Err(error) = cluster.state.get_authority().check_order(&order) {
+            assert_eq!(error, AuthorityError::QuotaExceeded(get_operator(4)));
+            break;
+        }
+        (cluster.state).apply(Command::from_order(order.into()), &mut Changes::default());
+    }
+    check_public_views(&cluster.consortium, &cluster.state);
 }
 
 #[test]

@@ -43,6 +43,34 @@ fn close_round(set_health: impl Fn(&mut TestLeader, u64)) -> (u64, TestLeader) {
 }
 
 #[test]
+fn round_with_early_close_closes_once_its_whole_roster_is_accepted() {
+    for early_close in [false, true] {
+        let settings = RoundSettings { early_close, ..create_settings() };
+        assert_eq!(encoding::decode(&encoding::encode(&settings)).ok(), Some(settings.clone()));
+        let mut cluster = start_cluster_with(settings);
+        cluster.operate(create_enrollment([9])).unwrap();
+        cluster.operate(Operation::Revoke(BankId(4).into())).unwrap();
+        cluster.accept_banks(2..3);
+        let (proof, last) = cluster.prepare(3, crate::support::proofs::ProofKind::Valid(0));
+        cluster.submit(&last);
+        cluster.store(&last);
+        assert_eq!(cluster.get_round().phase, Phase::Open);
+        cluster.decide(proof, &last);
+        assert_eq!(cluster.get_round().is_complete(), early_close);
+        cluster.state.verify_evidence(&create_consortium(3)).unwrap();
+        cluster.publish();
+        assert_eq!(cluster.state.is_paced_by_banks(), early_close);
+
+        // Bank 9 is on the roster of this round.
+        cluster.accept_banks(0..4);
+        assert_eq!(cluster.get_round().phase, Phase::Open);
+        cluster.request_abort();
+        cluster.advance();
+        assert!(!cluster.state.is_paced_by_banks());
+    }
+}
+
+#[test]
 fn healthy_round_closes_at_its_deadline_after_one_flush() {
     let (closed_at_ms, leader) = close_round(|_, _| {});
     assert_eq!((closed_at_ms, leader.alarms), (DURATION_MS, Vec::new()));

@@ -35,6 +35,7 @@ mod snapshots;
 mod statistics;
 #[path = "../support/mod.rs"]
 mod support;
+mod tasks;
 mod trust;
 mod weights;
 

@@ -45,6 +45,21 @@ impl Cluster {
         changes
     }
 
+    /// Lets `drive` log commands of `task`, and checks that they change no other task.
+    pub fn run_task(&mut self, task: TaskId, drive: impl FnOnce(&mut Self)) {
+        let (state, log) = (self.state.tasks[&task].clone(), Vec::new());
+        let (mut own, mut expected) = (Self { state, log }, self.state.clone());
+        drive(&mut own);
+        for command in own.log {
+            self.state.apply_to_task(task, command, &mut Changes::default());
+        }
+        // The cluster proposes the next committee to a task that has moved to one.
+        let has_moved = own.state.committees != expected.tasks[&task].committees;
+        let state = if has_moved { self.state.tasks[&task].clone() } else { own.state };
+        expected.tasks.insert(task, state);
+        assert!(self.state == expected, "isolated_tasks");
+    }
+
     pub fn apply_to_round(&mut self, command: RoundCommand) -> Changes {
         self.apply(Command::Round(self.get_round().get_number(), command))
     }

@@ -80,6 +80,7 @@ pub fn get_proof(context: &RoundContext, bank: BankId, kind: ProofKind) -> &'sta
     type Slot = Arc<OnceLock<&'static Proof>>;
     static CACHE: LazyLock<Mutex<HashMap<Digest, Slot>>> = LazyLock::new(Mutex::default);
     let cache_key = compute_hash(&(
+        context.cluster_id,
         context.round,
         context.model_hash,
         context.subset_keys[0],

@@ -1,12 +1,12 @@
 //! Gets a coordinator with a new disk its vote: first the log, then the models, the proofs and the history, then the promotion.
 //! Stops a coordinator that has lost its vote for good.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use futures::{FutureExt, future::join_all};
 use proofgate_core::{
-    Member, PublicKey,
+    Member, PublicKey, TaskId,
     retention::Retention,
     state::{ClusterState, Command, Readiness},
     timeouts::{CALL_TIMEOUT, PROBE_TIMEOUT},
@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     signing::LocalSigner,
-    task::{RunningTask, RunningTasks},
+    task::RunningTasks,
 };
 use crate::{
     failpoint,
@@ -28,6 +28,7 @@ use crate::{
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RESTORE_FAILURES: u32 = 20;
 
 pub(super) struct Rejoiner {
     pub node: Arc<Node>,
@@ -83,6 +84,7 @@ impl Rejoiner {
             "coordinator {} was revoked or replaced",
             self.node.get_coordinator_id()
         );
+        let mut failure_counts = BTreeMap::new();
         loop {
             sleep(CHECK_INTERVAL).await;
             tokio::select! {
@@ -95,7 +97,7 @@ impl Rejoiner {
                         "{removal}"
                     );
                 }
-                () = states.wait_for(lacks_vote).map(drop) => self.request_vote().await?,
+                () = states.wait_for(lacks_vote).map(drop) => self.request_vote(&mut failure_counts).await?,
                 // The log may end before the order that has removed this coordinator.
                 () = connection.wait_until_denied(list_peers) => bail!(removal),
             }
@@ -103,26 +105,37 @@ impl Rejoiner {
     }
 
     /// Returns whether this disk has the orders, the models and the proofs of every task. It does without those of a
-    /// finished task that no member can deliver.
-    async fn restore_tasks(&self, tasks: &[Arc<RunningTask>]) -> bool {
-        for task in tasks {
-            if let Err(status) = task.restore_data().await
-                && !task.applied.read().operator_chain.is_task_finished()
-            {
-                let name = task.applied.read().get_task_name().to_owned();
-                tracing::warn!(
-                    task = name,
-                    cause = status.message(),
-                    "cannot restore the data of the task yet"
-                );
-                return false;
+    /// task that has ended once `MAX_RESTORE_FAILURES` attempts have failed, which `failure_counts` counts.
+    async fn restore_tasks(&self, failure_counts: &mut BTreeMap<TaskId, u32>) -> bool {
+        let describe = |task: &ClusterState| {
+            (task.get_task(), task.get_task_name().to_owned(), task.has_ended())
+        };
+        let tasks = Vec::from_iter(self.applied.read().list_tasks().map(describe));
+        let (mut is_restored, mut alarm) = (true, None);
+        for (id, name, has_ended) in tasks {
+            let restore_data = async { self.tasks.get_task(id)?.restore_data().await };
+            let Err(status) = restore_data.await else {
+                continue;
+            };
+            let cause = status.message();
+            tracing::warn!(task = name, cause, "cannot restore the data of the task yet");
+            let failure_count = failure_counts.entry(id).or_default();
+            *failure_count += 1;
+            if *failure_count < MAX_RESTORE_FAILURES || !has_ended {
+                is_restored = false;
+            }
+            if *failure_count >= MAX_RESTORE_FAILURES && !has_ended {
+                alarm = Some(format!(
+                    "this coordinator has no vote, since it cannot restore the data of task {name}: {cause}"
+                ));
             }
         }
-        tasks.len() == self.applied.read().list_tasks().count()
+        self.node.monitor.set_alarm("task_not_restored", alarm);
+        is_restored
     }
 
     /// Takes this disk one step closer to a vote. Fails only if the coordinator has the wrong keys.
-    async fn request_vote(&self) -> anyhow::Result<()> {
+    async fn request_vote(&self, failure_counts: &mut BTreeMap<TaskId, u32>) -> anyhow::Result<()> {
         let has_log = self.applied.get_index() > 0
             && timeout(CALL_TIMEOUT, self.replica.catch_up())
                 .await
@@ -156,18 +169,13 @@ impl Rejoiner {
             return Ok(());
         }
         // A newcomer gets its vote once every task has handed over to it.
-        let awaits_task = (self.applied.read().find_lagging_task()).is_some_and(|task| {
-            task.committees
-                .get_latest()
-                .find_member(self.node.get_coordinator_id())
-                .is_none()
-        });
+        let awaits_task = (self.applied.read()).has_task_without(self.node.get_coordinator_id());
         if has_log && awaits_task {
             sleep(PROBE_TIMEOUT).await;
             return Ok(());
         }
+        let has_caught_up = has_log && self.restore_tasks(failure_counts).await;
         let tasks = self.tasks.list_tasks();
-        let has_caught_up = has_log && self.restore_tasks(&tasks).await;
         // A committee can wait for its newcomer. One with a lost disk needs the vote more than the history.
         let has_history = has_caught_up
             && join_all(tasks.iter().map(|task| task.history.restore_records()))

@@ -363,7 +363,13 @@ impl LocalSigner {
             let _turn = turn;
             (stored.create_task_records(&node, node.consortium.get_task_id()))
                 .context("cannot create the signer's records")?;
-            StoredSigner::open(&node)
+            let mut task = StoredSigner::open(&node)?;
+            let own = task.order_file.get_stored().unwrap_or_default();
+            if let Some(record) = (stored.order_file.get_stored()).and_then(|it| own.inherit_orders(&it)) {
+                let signer = task.signer.into_inner();
+                task.signer = signer.with_order_record(Some(record.into())).into();
+            }
+            Ok(task)
         })
         .await
     }
@@ -477,7 +483,7 @@ impl LocalSigner {
 
     /// No round ends without a signature on its announcement or on its abort, and each passes this check.
     fn check_pace(&self, state: &ClusterState) -> Result<(), Denial> {
-        let Some(round) = &state.round else {
+        let Some(round) = state.round.as_ref().filter(|_| !state.is_paced_by_banks()) else {
             return Ok(());
         };
         let (announcement, now) = (

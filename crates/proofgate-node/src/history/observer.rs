@@ -180,10 +180,9 @@ fn measure_closing_ms(round: u64, closed_at: Option<(u64, Instant)>) -> Option<u
 }
 
 fn take_sample(round: &Round, closed_at: Option<(u64, Instant)>) -> ArrivalSample {
-    let deadline_ms = round.announcement.statement.duration_ms + round.clock.get_extension_ms();
     let closing_ms = measure_closing_ms(round.get_number(), closed_at).unwrap_or(0);
     ArrivalSample {
-        elapsed_ms: deadline_ms.saturating_sub(round.clock.get_remaining_ms()) + closing_ms,
+        elapsed_ms: round.clock.get_elapsed().as_millis() as u64 + closing_ms,
         accepted_count: round.ledger.get_accepted_count(),
         pending_count: round.ledger.get_pending_count(),
         refused_count: round.ledger.get_refusal_counts().values().sum(),

@@ -356,11 +356,11 @@ impl AppliedState {
         // A reader that finds this entry in the state also finds its index.
         self.index.send_replace(index);
         drop(cluster);
-        for ((handle, before), Position { round_numbers, .. }) in
-            handles.iter().zip(before).zip(after)
-        {
+        for ((handle, before), after) in handles.iter().zip(before).zip(after) {
             handle.ledger.send_replace(());
-            if !(is_ledger_only && before.phase.is_some_and(|(_, phase)| phase == Phase::Open)) {
+            let round_numbers = after.round_numbers;
+            let is_open = matches!(after.phase, Some((_, Phase::Open)));
+            if !(is_ledger_only && is_open && after.phase == before.phase) {
                 handle.structure.send_replace(());
             }
             handle
@@ -408,7 +408,7 @@ fn subtract_tick_age(round: &Round, since_tick: Duration, timeouts: &Timeouts) -
     round.clock.get_remaining_ms().saturating_sub(age_ms)
 }
 
-/// Returns whether `command` can change only the ledger and the clock of an open round.
+/// Returns whether `command` can change only the ledger and the clock of an open round, or close it early.
 fn is_ledger_only(command: &Command) -> bool {
     match command {
         Command::Commit(_)

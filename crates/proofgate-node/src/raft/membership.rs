@@ -55,12 +55,7 @@ impl Replica {
             ))
         })?;
         // The leader must be in the committee of every task.
-        let awaits_task = (self.applied.read().find_lagging_task()).is_some_and(|task| {
-            task.committees
-                .get_latest()
-                .find_member(coordinator)
-                .is_none()
-        });
+        let awaits_task = self.applied.read().has_task_without(coordinator);
         let membership = self.get_membership();
         let owners = membership.nodes().map(|(&id, owner)| (id, owner.get_id()));
         let disks = Disks {

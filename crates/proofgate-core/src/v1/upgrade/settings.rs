@@ -16,6 +16,7 @@ impl Upgrade for RoundSettings {
             min_upload_rate: 500_000,
             silence_timeout: None,
             upload_limit: None,
+            early_close: false,
             min_participants: Some(self.min_participants),
             verdict_quorum: self.verdict_quorum,
             retained_rounds: self.retained_rounds,

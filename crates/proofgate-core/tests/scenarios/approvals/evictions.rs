@@ -195,3 +195,24 @@ fn backdated_restart_is_refused_once_its_approvals_have_expired() {
         assert_eq!(is_installed, expected);
     }
 }
+
+/// An attempt that may have lost orders pauses each task, which the members of the others see only as a sealed order.
+#[test]
+fn repeated_eviction_replays_in_the_view_of_every_task() {
+    let mut cluster = Cluster::new(create_shared_consortium());
+    let tasks = ["wire", "card"].map(|name| create_task(&cluster.state, name));
+    for task in &tasks {
+        let creation = Operation::CreateTask.to_task(Some(task));
+        cluster.order_approved(&[1, 2], &creation).unwrap();
+    }
+    let proposal = cluster.propose(&[EVICTION], &[1, 2]);
+    cluster.apply_step(1, &proposal, 0).unwrap();
+    let pause = Operation::Pause.to_task(Some(&tasks[0]));
+    cluster.order_alone(1, &pause).unwrap();
+    cluster.apply_step(1, &proposal, 0).unwrap();
+    check_public_views(&cluster.consortium, &cluster.state);
+
+    let finish = Operation::FinishTask.to_task(Some(&tasks[0]));
+    cluster.order_approved(&[1, 2], &finish).unwrap();
+    assert_eq!(cluster.apply_step(1, &proposal, 0), Err(AuthorityError::NotTheNextStep));
+}

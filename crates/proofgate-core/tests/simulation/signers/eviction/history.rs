@@ -11,7 +11,7 @@ use super::{Run, mutations::*};
 use crate::support::{cluster::*, *};
 
 /// Bounds the number of distinct proofs.
-const MAX_ROUND: usize = 4;
+pub const MAX_ROUND: usize = 4;
 pub const REPLACEMENT_ID: u32 = 9;
 
 impl Run {
@@ -32,13 +32,17 @@ impl Run {
         for _ in 0..step_count {
             (cluster.state.certificates.len() < MAX_ROUND).then_some(())?;
             let before = cluster.state.clone();
-            let is_snapshot = self.extend_log(&mut cluster).is_some();
+            let is_snapshot = match !self.tasks.is_empty() && self.world.rng.random_bool(0.7) {
+                true => self.extend_task_log(&mut cluster).is_some(),
+                false => self.extend_log(&mut cluster).is_some(),
+            };
             if !self.replicate_state((!is_snapshot).then_some(&before), &cluster.state, &audience) {
                 cluster.state = before;
             }
             // The adversary keeps the last signatures to itself.
             let before = cluster.state.clone();
             self.collect_signatures(&mut cluster, &audience);
+            self.collect_task_signatures(&mut cluster, &audience);
             match self.world.rng.random_bool(0.85) {
                 true => _ = self.replicate_state(Some(&before), &cluster.state, &audience),
                 false => cluster.state = before,
@@ -120,12 +124,18 @@ impl Run {
             let event = ["mutated snapshot refused", "mutated snapshot installed"];
             self.world.oracle.count_event(event[usize::from(is_taken)]);
         }
-        if let Some(round) = &state.round {
-            let attempts = (0..BANK_COUNT).flat_map(|bank| round.ledger.get_attempts(BankId(bank)));
-            let headers = attempts.map(|attempt| (attempt.id, attempt.header.clone()));
-            self.headers.extend(headers.filter(|_| is_taken));
+        if is_taken {
+            self.record_headers(state);
+            self.update_tasks();
         }
         is_taken
+    }
+
+    pub fn record_headers(&mut self, state: &ClusterState) {
+        if let Some(round) = &state.round {
+            let attempts = (0..BANK_COUNT).flat_map(|bank| round.ledger.get_attempts(BankId(bank)));
+            (self.headers).extend(attempts.map(|attempt| (attempt.id, attempt.header.clone())));
+        }
     }
 
     /// Lets an operator ask for the last order of `state`, under each of its committees. The adversary confirms it.

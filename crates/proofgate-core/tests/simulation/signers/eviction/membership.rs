@@ -83,7 +83,7 @@ fn eviction_of_a_coordinator_that_its_own_site_has_replaced_names_the_replacemen
         };
         for member in members {
             let index = run.world.nodes.iter().position(|it| it.id == member.id);
-            let response = run.deliver_request(index.unwrap(), &request, false);
+            let response = run.deliver_own_request(index.unwrap(), &request, false);
             driver.record_response(member.id, response.unwrap());
         }
     };
@@ -134,7 +134,7 @@ fn member_at_the_evicted_site_cannot_exhaust_the_epochs() {
                 .position(|it| it.id == member.id)
                 .unwrap();
             let mut response = (0..3)
-                .find_map(|_| run.deliver_request(index, &request, false))
+                .find_map(|_| run.deliver_own_request(index, &request, false))
                 .unwrap();
             if let (Response::State(state), REPLACEMENT_ID) = (&mut response, member.id.0) {
                 state.frozen_epoch = u32::MAX - 1;

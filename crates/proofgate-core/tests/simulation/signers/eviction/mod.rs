@@ -9,6 +9,7 @@ mod mutations;
 mod orders;
 mod replacement;
 mod replica;
+mod tasks;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -59,8 +60,10 @@ struct Run {
     headers: BTreeMap<SubmissionId, Arc<BankSigned<Header>>>,
     /// The only coordinator that loses its disk, any number of times.
     unreliable_index: usize,
-    /// Every request so far, with its receiver. Any of them may arrive again.
-    sent: Vec<(usize, Request)>,
+    /// Every request so far, with its receiver and its task. Any of them may arrive again.
+    sent: Vec<(usize, Option<TaskId>, Request)>,
+    /// The signers and the invariants of each further task that any log has held.
+    tasks: BTreeMap<TaskId, Run>,
     /// The chain up to the latest order whose command has succeeded.
     confirmed_orders: Vec<Arc<Signed<Order>>>,
     /// Whether the operator passes `--accept-lost-orders`.
@@ -90,14 +93,14 @@ fn create_run(seed: u64) -> Run {
         replicas,
         headers: BTreeMap::new(),
         sent: Vec::new(),
+        tasks: BTreeMap::new(),
         confirmed_orders: Vec::new(),
         accepts_lost_orders: false,
         knows_confirmed_order: seed.is_multiple_of(2),
     }
 }
 
-fn run_seed(seed: u64) -> BTreeSet<String> {
-    let mut run = create_run(seed);
+fn evict_after_history(mut run: Run) -> BTreeSet<String> {
     for _ in 0..run.world.rng.random_range(1..6) {
         let step_count = run.world.rng.random_range(1..12);
         run.run_episode(step_count);
@@ -126,6 +129,7 @@ fn run_seed(seed: u64) -> BTreeSet<String> {
     assert!(orders.starts_with(&confirmed_orders), "orders_survive");
     assert!(orders.starts_with(&run.confirmed_orders), "orders_survive");
     run.check_state(&state);
+    run.check_tasks(&state);
     run.publish_round(state);
     run.world.oracle.events
 }
@@ -184,7 +188,7 @@ impl Run {
         ids.filter_map(|id| self.world.nodes.iter().position(|node| node.id == id))
     }
 
-    fn deliver_request(
+    fn deliver_own_request(
         &mut self,
         index: usize,
         request: &Request,
@@ -236,11 +240,11 @@ impl Run {
                     };
                     calls = Vec::from_iter(
                         self.list_members(&committee)
-                            .map(|index| (index, request.clone())),
+                            .map(|index| (index, driver.get_task(), request.clone())),
                     );
                     self.sent.extend(calls.iter().cloned());
                     if calls
-                        .extract_if(.., |(index, _)| Some(*index) == down_index)
+                        .extract_if(.., |(index, ..)| Some(*index) == down_index)
                         .count()
                         > 0
                     {
@@ -252,7 +256,10 @@ impl Run {
                     now = wake_time? + Duration::from_millis(400);
                     let running =
                         (0..self.replicas.len()).filter(|&it| !self.replicas[it].is_suspended);
-                    self.finalize_round(&Vec::from_iter(running));
+                    let running = Vec::from_iter(running);
+                    self.finalize_round(&running);
+                    self.update_tasks();
+                    (self.tasks.values_mut()).for_each(|task| _ = task.finalize_round(&running));
                 }
                 Step::Wait(_) => {
                     let rng = &mut self.world.rng;
@@ -260,8 +267,8 @@ impl Run {
                         rng.random_range(0..calls.len()),
                         rng.random_bool(fault_rate / 2.0),
                     );
-                    let (index, request) = &calls[position];
-                    if let Some(response) = self.deliver_request(*index, request, is_interrupted) {
+                    let (index, task, request) = &calls[position];
+                    if let Some(response) = self.deliver_request(*index, *task, request, is_interrupted) {
                         driver.record_response(self.world.nodes[*index].id, response);
                         calls.swap_remove(position);
                     }
@@ -284,10 +291,15 @@ impl Run {
             0 | 1 => {
                 oracle.count_event("crash");
                 self.replicas[index].restart_process(&mut nodes[index]);
+                (self.tasks.values_mut()).for_each(|task| task.world.nodes[index].crash());
             }
             2 | 3 => {
                 oracle.count_event("disk lost");
-                self.replicas[self.unreliable_index].lose_disk(&mut nodes[self.unreliable_index]);
+                let index = self.unreliable_index;
+                self.replicas[index].lose_disk(&mut nodes[index]);
+                for task in self.tasks.values_mut() {
+                    task.replicas[index].lose_disk(&mut task.world.nodes[index]);
+                }
             }
             4 => {
                 oracle.count_event("command ended");
@@ -295,8 +307,8 @@ impl Run {
             }
             5 => {
                 oracle.count_event("late request");
-                let (index, request) = self.sent.choose(rng).unwrap().clone();
-                self.deliver_request(index, &request, false);
+                let (index, task, request) = self.sent.choose(rng).unwrap().clone();
+                self.deliver_request(index, task, &request, false);
             }
             6 => self.follow_restarts(index),
             _ => _ = self.run_episode(3),
@@ -306,7 +318,7 @@ impl Run {
 
     fn follow_restarts(&mut self, index: usize) {
         for restart in Vec::from_iter(self.replicas.iter().filter_map(|it| it.restart.clone())) {
-            self.deliver_request(index, &Request::InstallRestart(restart), false);
+            self.deliver_own_request(index, &Request::InstallRestart(restart), false);
         }
     }
 
@@ -360,8 +372,7 @@ impl Run {
     }
 
     fn check_state(&mut self, state: &ClusterState) {
-        let (consortium, oracle) = (&self.replicas[0].consortium, &mut self.world.oracle);
-        state.verify_evidence(consortium).expect("nothing_shaped");
+        (state.verify_evidence(&self.replicas[0].consortium)).expect("nothing_shaped");
         let exclusions = &state.roster.exclusions;
         let is_unshaped = state.roster.is_revoked(self.evicted.into())
             && (state.round.is_none() && state.round_limit.is_none())
@@ -369,7 +380,11 @@ impl Run {
                 && !exclusions.drained_nodes.contains(&get_verifier(1)))
             && state.operations.len() == state.operator_chain.get_orders().len();
         assert!(is_unshaped, "nothing_shaped");
-        let next_round = state.get_next_round_number();
+        self.check_answers(state);
+    }
+
+    fn check_answers(&mut self, state: &ClusterState) {
+        let (next_round, oracle) = (state.get_next_round_number(), &mut self.world.oracle);
         assert!(
             next_round == 1 || state.get_announcement(next_round - 1).is_ok(),
             "the last round has no announcement"
@@ -414,10 +429,13 @@ impl Run {
     /// The remaining members alone publish a further round.
     fn publish_round(&mut self, state: ClusterState) {
         self.world.adversary = None;
-        let members = Vec::from_iter(self.list_members(state.committees.get_latest()));
         let (known_count, log) = (state.certificates.len(), Vec::new());
         let mut cluster = Cluster { state, log };
         let has_published = (0..200).any(|_| {
+            // A further task may have yet to hand over.
+            let mut committee = cluster.state.committees.get_latest().clone();
+            committee.members.extend(cluster.state.list_newcomers().cloned());
+            let members = Vec::from_iter(self.list_members(&committee));
             self.world.advance_round(&mut cluster);
             for &index in &members {
                 self.replicas[index].state = cluster.state.clone();
@@ -436,7 +454,7 @@ impl Run {
 #[test]
 fn every_eviction_ends_in_a_working_cluster() {
     check_seeds(DEFAULT_SEED_COUNT, REQUIRED_EVENTS, |seed, _| {
-        run_seed(seed)
+        evict_after_history(create_run(seed))
     });
 }
 

@@ -84,7 +84,7 @@ impl Replica {
                     it.check_freeze(eviction, transcript, approvals.as_ref())
                 });
                 (checked.expect("eviction_completes: the freeze is refused")).then_some(())?;
-                let report = node.freeze(&eviction.statement)?;
+                let report = node.freeze(&eviction.statement.to_task(self.consortium.task))?;
                 if !self.is_suspended {
                     self.is_suspended = !is_interrupted;
                     self.restart_process(node);

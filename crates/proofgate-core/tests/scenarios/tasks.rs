@@ -1,0 +1,94 @@
+//! Further tasks. The simulation of evictions runs their rounds.
+
+use std::sync::Arc;
+
+use proofgate_core::{signer::*, state::*, *};
+
+use crate::support::{cluster::*, *};
+
+/// Returns a paused cluster whose task `wire` lacks only the subset keys of its round 1.
+fn configure_task() -> (Cluster, NamedTask) {
+    let mut cluster = Cluster::configure(&create_consortium(3));
+    cluster.operate(Operation::Pause).unwrap();
+    // A restored cluster starts with such an order.
+    let revoked_key = get_public_key(&derive_key(BankId(99), 0));
+    (cluster.operate(Operation::RevokeKeys([revoked_key].into()))).unwrap();
+    let task = create_task(&cluster.state, "wire");
+    for operation in list_task_operations(&task, create_settings(), 3) {
+        cluster.operate(operation).unwrap();
+    }
+    cluster.state.verify_evidence(&create_consortium(3)).unwrap();
+    (cluster, task)
+}
+
+#[test]
+fn submission_is_valid_in_one_task_and_only_from_its_banks() {
+    let (mut cluster, task) = configure_task();
+    cluster.operate(Operation::Resume { round_limit: None }).unwrap();
+    cluster.advance();
+    let foreign = cluster.prepare_valid(0);
+    cluster.run_task(task.id, |task| {
+        task.advance();
+        crate::assert_matches!(task.submit(&foreign), Some(Refusal::Malformed { .. }));
+        let outsider = task.prepare_valid(3);
+        crate::assert_matches!(task.submit(&outsider), Some(Refusal::UnknownBank { .. }));
+        task.accept_banks(0..2);
+        task.publish();
+    });
+    assert_eq!(cluster.state.tasks[&task.id].certificates.len(), 1);
+    assert_eq!(cluster.get_round().ledger, Ledger::default());
+}
+
+#[test]
+fn committee_change_awaits_the_last_round_of_a_finished_task() {
+    let (mut cluster, task) = configure_task();
+    cluster.run_task(task.id, Cluster::advance);
+    (cluster.operate(Operation::FinishTask.to_task(Some(&task)))).unwrap();
+    let replace = |old, new| Operation::ReplaceCoordinator {
+        old: CoordinatorId(old),
+        new: create_member(new),
+    };
+    cluster.operate(replace(1, 4)).unwrap();
+    cluster.apply(create_ready_report(&cluster.state, CoordinatorId(4)));
+    cluster.advance();
+    assert!(cluster.state.has_task_without(CoordinatorId(4)));
+    let expected = OperationError::TaskBehindCommittee("wire".into());
+    assert_eq!(cluster.operate(replace(2, 5)), Err(expected.to_string()));
+    cluster.run_task(task.id, |task| {
+        task.accept_banks(0..2);
+        task.publish();
+    });
+    cluster.operate(replace(2, 5)).unwrap();
+}
+
+/// The coordinator has confirmed a revocation while the task's signer was not open, and has then lost its log.
+#[test]
+fn signer_of_a_task_signs_no_round_without_an_order_of_the_default_record() {
+    let (mut stale, task) = configure_task();
+    let mut confirmed = Cluster { state: stale.state.clone(), log: stale.log.clone() };
+    confirmed.operate(Operation::Revoke(BankId(2).into())).unwrap();
+    let consortium = create_consortium(3).to_task(task.id);
+    let create = |record| {
+        create_signer(CoordinatorId(3), &consortium, Record::default()).with_order_record(record)
+    };
+    let record_orders = |record, state: &ClusterState| {
+        let mut signer = create(record);
+        signer.follow_orders(state).unwrap();
+        signer.get_order_record().unwrap().clone()
+    };
+    let own = record_orders(None, &stale.state.tasks[&task.id]);
+    let default = record_orders(None, &confirmed.state);
+    assert_eq!(default.inherit_orders(&own), None);
+    let inherited = Arc::new(own.inherit_orders(&default).unwrap());
+    let is_signed = |record: &Arc<OrderRecord>, cluster: &Cluster| {
+        let unsynced = create(Some(record.clone())).sign_logged(&cluster.state.tasks[&task.id]);
+        let Ok(output) = unsynced.sync(|_| Ok::<_, std::convert::Infallible>(()));
+        !output.signatures.is_empty()
+    };
+    stale.run_task(task.id, Cluster::offer_keys);
+    assert!(is_signed(&own, &stale) && !is_signed(&inherited, &stale));
+    // Once the signer has applied the order, no later round may omit it.
+    let applied = record_orders(Some(inherited.clone()), &confirmed.state.tasks[&task.id]);
+    stale.apply(confirmed.log.last().unwrap().clone());
+    assert!(is_signed(&inherited, &stale) && !is_signed(&applied, &stale));
+}
