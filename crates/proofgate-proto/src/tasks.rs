@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use proofgate_core::{Committee, Digest, Endorsed, TaskId, state::ClusterState};
+use proofgate_core::{Committee, DEFAULT_TASK_NAME, Digest, Endorsed, TaskId, state::ClusterState};
 use serde::Serialize;
 
 /// Asks a coordinator for the tasks that the caller may read. This is a linearizable read.
@@ -58,6 +58,15 @@ pub enum TaskPhase {
 impl fmt::Display for TaskPhase {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.pad(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl TaskSummary {
+    /// Describes `states`: the default task first, and then the others by name.
+    pub fn from_states<'a>(states: impl Iterator<Item = &'a ClusterState>) -> Vec<Self> {
+        let mut tasks = Vec::from_iter(states.map(Self::from));
+        tasks.sort_by_key(|task| (task.name != DEFAULT_TASK_NAME, task.name.clone()));
+        tasks
     }
 }
 

@@ -8,6 +8,7 @@ use proofgate_core::{
     state::ClusterState,
 };
 use proofgate_proto::{
+    bank::TaskSummary,
     status::{
         Alarm, BankOutcome, ClusterStatus, NewcomerStatus, NodeStatus, RoundDetail, RoundStatus,
     },
@@ -130,9 +131,13 @@ impl ClusterSource for StatusReporter {
     }
 
     fn find_due_round(&self) -> Option<u64> {
-        let state = self.applied.read();
-        let is_due = state.round.is_some() || state.round_limit != Some(0);
-        is_due.then(|| state.certificates.len() as u64 + 1)
+        let cluster = self.applied.read();
+        let due = (cluster.list_tasks()).find(|it| it.round.is_some() || it.round_limit != Some(0));
+        due.map(|task| task.certificates.len() as u64 + 1)
+    }
+
+    fn list_tasks(&self) -> Vec<TaskSummary> {
+        TaskSummary::from_states(self.applied.read_cluster().list_tasks())
     }
 
     fn list_rounds(&self) -> Vec<RoundStatus> {

@@ -102,10 +102,7 @@ pub(super) async fn list_tasks(
         name.as_deref()
             .is_none_or(|name| name == task.get_task_name())
     };
-    let mut tasks = Vec::from_iter(
-        (cluster.list_tasks().filter(is_requested).filter(may_read)).map(TaskSummary::from),
-    );
-    tasks.sort_by_key(|task| (task.id != cluster.get_task(), task.name.clone()));
+    let tasks = TaskSummary::from_states(cluster.list_tasks().filter(is_requested).filter(may_read));
     Ok(TaskList {
         committee_changes: cluster.committees.get_changes_after(0).to_vec(),
         tasks,

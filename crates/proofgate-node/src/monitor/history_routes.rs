@@ -4,14 +4,14 @@ use std::{net::SocketAddr, sync::Arc};
 
 use axum::{
     Json, Router,
-    extract::{ConnectInfo, Query, State},
+    extract::{ConnectInfo, Query},
     http::StatusCode,
     routing::get,
 };
 use proofgate_core::BankId;
 use serde::Deserialize;
 
-use super::{ClusterSource, Monitor, MonitorState};
+use super::{ClusterSource, Monitor, TaskMonitor};
 use crate::{config::MonitorAudience, node::run_blocking};
 
 type Answer<T> = Result<Json<T>, (StatusCode, &'static str)>;
@@ -28,10 +28,10 @@ struct BankQuery {
 }
 
 pub(super) fn create_router(bank_audience: MonitorAudience) -> Router<Arc<Monitor>> {
-    let list_rounds = async |State(monitor): MonitorState| {
+    let list_rounds = async |TaskMonitor(monitor): TaskMonitor| {
         read_history(&monitor, |history| Some(history.list_rounds())).await
     };
-    let get_round = move |State(monitor): MonitorState,
+    let get_round = move |TaskMonitor(monitor): TaskMonitor,
                           client: ConnectInfo<SocketAddr>,
                           query: Query<RoundQuery>| async move {
         let read = move |history: &dyn ClusterSource| {
@@ -43,7 +43,7 @@ pub(super) fn create_router(bank_audience: MonitorAudience) -> Router<Arc<Monito
         };
         read_history(&monitor, read).await
     };
-    let list_bank_outcomes = move |State(monitor): MonitorState,
+    let list_bank_outcomes = move |TaskMonitor(monitor): TaskMonitor,
                                    client: ConnectInfo<SocketAddr>,
                                    query: Query<BankQuery>| async move {
         if !bank_audience.includes(client.ip()) {

@@ -13,8 +13,14 @@ use prometheus_client::{
 use proofgate_core::{Outcome, Refusal};
 use proofgate_proto::bank::Progress;
 
+pub(super) type Labels = Vec<(&'static str, String)>;
+
+/// Clones share the values.
+#[derive(Clone)]
 pub(crate) struct Metrics {
-    outcomes: Family<[(&'static str, &'static str); 1], Counter>,
+    /// The label of a further task. The default task has none.
+    task_labels: Labels,
+    outcomes: Family<Labels, Counter>,
     header_seconds: Histogram,
     upload_bytes: Counter,
     store_seconds: Histogram,
@@ -26,19 +32,33 @@ impl Metrics {
     pub(super) fn new() -> Self {
         // From 1 ms to 65 s.
         let create_histogram = || Histogram::new(exponential_buckets(0.001, 2.0, 17));
-        // `increase` sees no change in a series that starts at 1, so each starts at 0.
-        let outcomes = Family::default();
-        for &outcome in Refusal::REASONS.iter().chain(&["accepted"]) {
-            drop(outcomes.get_or_create(&[("outcome", outcome)]));
-        }
-        Self {
-            outcomes,
+        let metrics = Self {
+            task_labels: Labels::new(),
+            outcomes: Family::default(),
             header_seconds: create_histogram(),
             upload_bytes: Counter::default(),
             store_seconds: create_histogram(),
             proofs: Counter::default(),
             verification_seconds: create_histogram(),
-        }
+        };
+        metrics.create_outcomes()
+    }
+
+    /// Returns the same metrics, which count outcomes for the further task `name`.
+    pub(super) fn to_task(&self, name: &str) -> Self {
+        let task_labels = vec![("task", name.to_owned())];
+        Self { task_labels, ..self.clone() }.create_outcomes()
+    }
+
+    /// `increase` sees no change in a series that starts at 1, so each starts at 0.
+    fn create_outcomes(self) -> Self {
+        (Refusal::REASONS.iter().chain(&["accepted"])).for_each(|it| self.count_outcome(it, 0));
+        self
+    }
+
+    fn count_outcome(&self, outcome: &str, count: u64) {
+        let labels = [&[("outcome", outcome.to_owned())], &self.task_labels[..]].concat();
+        self.outcomes.get_or_create(&labels).inc_by(count);
     }
 
     pub(super) fn register(&self, registry: &mut Registry) {
@@ -75,20 +95,13 @@ impl Metrics {
     }
 
     pub fn record_refusal(&self, refusal: &Refusal) {
-        self.outcomes
-            .get_or_create(&[("outcome", refusal.get_reason())])
-            .inc();
+        self.count_outcome(refusal.get_reason(), 1);
     }
 
     pub fn record_progress(&self, progress: &Progress) {
         match progress {
             Progress::Decided(Outcome::Refused(refusal)) => self.record_refusal(refusal),
-            Progress::Decided(Outcome::Accepted(_)) => {
-                _ = self
-                    .outcomes
-                    .get_or_create(&[("outcome", "accepted")])
-                    .inc()
-            }
+            Progress::Decided(Outcome::Accepted(_)) => self.count_outcome("accepted", 1),
             Progress::NeedsBody(_) | Progress::Pending => {}
         }
     }

@@ -16,11 +16,13 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
+use axum::{extract::{FromRequestParts, Query}, http::{StatusCode, request::Parts}};
 use parking_lot::Mutex;
-use proofgate_core::{BankId, NodeRegistry, Principal};
+use proofgate_core::{BankId, DEFAULT_TASK_NAME, NodeRegistry, Principal};
 use proofgate_dataplane::body::StoreUsage;
 use proofgate_proto::{
     advice::list_advice,
+    bank::TaskSummary,
     health::Health,
     status::{Alarm, BankOutcome, ClusterStatus, RoundDetail, RoundStatus},
 };
@@ -42,12 +44,29 @@ pub(crate) trait ClusterSource: Send + Sync {
     fn get_status(&self) -> ClusterStatus;
     /// Returns the round that is in progress or should open, according to the applied state.
     fn find_due_round(&self) -> Option<u64>;
+    /// Lists the tasks of the cluster, the default one first.
+    fn list_tasks(&self) -> Vec<TaskSummary>;
     fn list_rounds(&self) -> Vec<RoundStatus>;
     fn get_round_detail(&self, round: u64) -> Option<RoundDetail>;
     fn list_bank_outcomes(&self, bank: BankId, round: Option<u64>) -> Vec<BankOutcome>;
 }
 
-type MonitorState = axum::extract::State<Arc<Monitor>>;
+/// The monitor of the task that a request names with `?task=`, or else that of the node.
+struct TaskMonitor(Arc<Monitor>);
+
+impl FromRequestParts<Arc<Monitor>> for TaskMonitor {
+    type Rejection = (StatusCode, &'static str);
+
+    async fn from_request_parts(parts: &mut Parts, monitor: &Arc<Monitor>) -> Result<Self, Self::Rejection> {
+        let query = Query::<BTreeMap<String, String>>::try_from_uri(&parts.uri).ok();
+        let name = query.and_then(|mut query| query.remove("task"));
+        let selected = match name.filter(|name| name != DEFAULT_TASK_NAME) {
+            Some(name) => (monitor.tasks.lock().get(&name).cloned()).filter(|it| it.get_cluster().is_some()),
+            None => Some(monitor.clone()),
+        };
+        (selected.map(Self)).ok_or((StatusCode::NOT_FOUND, "this node runs no task with this name\n"))
+    }
+}
 
 pub(crate) struct Monitor {
     identity: Identity,
@@ -88,6 +107,8 @@ struct NodeReport {
     advice: Vec<String>,
     /// Only a coordinator has a view of the cluster.
     cluster: Option<ClusterStatus>,
+    /// The tasks of the cluster, on a coordinator.
+    tasks: Vec<TaskSummary>,
 }
 
 impl Monitor {
@@ -114,6 +135,7 @@ impl Monitor {
         let create_monitor = || {
             Arc::new(Self {
                 task: Some(name.to_owned()),
+                metrics: self.metrics.to_task(name),
                 ..Self::new(&self.identity)
             })
         };
@@ -236,6 +258,7 @@ impl Monitor {
                 .and_then(|cluster| Some(cluster.weights.as_ref()?.to_string())),
             advice: cluster.iter().flat_map(list_advice).collect(),
             cluster,
+            tasks: self.get_cluster().map_or_else(Vec::new, |source| source.list_tasks()),
         }
     }
 }

@@ -157,7 +157,7 @@ impl Monitor {
     }
 }
 
-pub(super) fn register_gauges<const N: usize>(
+fn register_gauges<const N: usize>(
     registry: &mut Registry,
     gauges: [(&str, &str, f64); N],
 ) {

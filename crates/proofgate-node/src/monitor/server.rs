@@ -26,7 +26,7 @@ use hyper_util::{
 use prometheus_client::{encoding::text, registry::Registry};
 use tokio::task::{AbortHandle, JoinSet};
 
-use super::{Monitor, MonitorState, history_routes};
+use super::{Monitor, TaskMonitor, history_routes};
 use crate::NodeConfig;
 
 /// A further connection closes the oldest, so clients can neither use up the node's files nor lock a monitor out.
@@ -79,11 +79,11 @@ pub(crate) async fn serve(
         })
         .route(
             "/status.json",
-            get(async |State(monitor): MonitorState| Json(monitor.build_report())),
+            get(async |TaskMonitor(monitor)| Json(monitor.build_report())),
         )
         .route(
             "/metrics",
-            get(async |State(monitor): MonitorState| {
+            get(async |State(monitor): State<Arc<Monitor>>| {
                 (
                     [(header::CONTENT_TYPE, OPENMETRICS)],
                     monitor.encode_metrics(),
@@ -140,7 +140,7 @@ async fn serve_router(address: SocketAddr, router: Router) -> anyhow::Result<()>
     }
 }
 
-async fn check_readiness(State(monitor): MonitorState) -> (StatusCode, &'static str) {
+async fn check_readiness(State(monitor): State<Arc<Monitor>>) -> (StatusCode, &'static str) {
     match monitor.build_report().is_ready {
         true => (StatusCode::OK, "ready\n"),
         false => (

@@ -1,9 +1,9 @@
-// Polls the node, and renders the view that the URL names: `#round=5`, `#bank=38`, both, or the overview.
+// Polls the node, and renders the view that the URL names: `#round=5`, `#bank=38`, both, or the overview. `?task=wire` selects a task.
 
 import { renderArrivals, renderTrends } from "./charts.js";
 import { renderBank, renderRefusals, renderRoundDetail } from "./details.js";
 import { formatCount, formatTime, getElement, hasEnded, setChildren } from "./elements.js";
-import { renderAlarms, renderCurrentRound, renderHealth, renderNodes, renderPastRounds, renderWeights } from "./overview.js";
+import { renderAlarms, renderCurrentRound, renderHealth, renderNodes, renderPastRounds, renderTasks, renderWeights } from "./overview.js";
 
 const POLL_INTERVAL_MS = 500;
 const REQUEST_TIMEOUT_MS = 3000;
@@ -17,6 +17,7 @@ const HISTORY_RETRY_MS = 2000;
 /** Twice what a coordinator records. */
 const MAX_ROUND_COUNT = 10080;
 const PAGE_ROW_COUNT = 10;
+const TASK_NAME = new URLSearchParams(location.search).get("task");
 
 /** The ended rounds that this tab has seen. `latestNumber` is the newest one that a status has listed. */
 const createHistory = (clusterId) => ({ clusterId, rounds: new Map(), latestNumber: 0, fetchAt: 0, intervalMs: HISTORY_INTERVAL_MS, isFetching: false, fetchCount: 0 });
@@ -30,7 +31,7 @@ let refreshCount = 0;
 
 /** Returns the JSON at `path` as `value`, or the node's message as `error`. Throws if the node does not answer. */
 async function fetchJson(path, parameters = {}, timeoutMs = REQUEST_TIMEOUT_MS) {
-  const query = new URLSearchParams(Object.entries(parameters).filter(([, value]) => value !== null));
+  const query = new URLSearchParams(Object.entries({ ...parameters, task: TASK_NAME }).filter(([, value]) => value !== null));
   const response = await fetch(`${path}?${query}`, { signal: AbortSignal.timeout(timeoutMs) });
   if (response.status >= 500) throw new Error(`${path} has status ${response.status}`);
   return response.ok ? { value: await response.json() } : { value: null, error: await response.text() };
@@ -69,7 +70,8 @@ function updateHistory(cluster) {
 
 /** Fetches the status, and what the selected view needs besides. */
 async function fetchView() {
-  const [{ value: status }, selection] = [await fetchJson("status.json"), parseSelection()];
+  const [{ value: status, error }, selection] = [await fetchJson("status.json"), parseSelection()];
+  if (!status) throw new RangeError(error);
   if (!status.cluster) return { status };
   const { bank, round } = selection;
   const number = round ?? (bank === null ? status.cluster.rounds[0]?.round : null);
@@ -80,10 +82,11 @@ async function fetchView() {
   return { status, selection, detail: detail?.value ?? null, outcomes };
 }
 
-function renderView({ status: { node, health, alarms, waits, weights, advice, cluster }, selection, detail, outcomes }) {
+function renderView({ status: { node, health, alarms, waits, weights, advice, cluster, tasks }, selection, detail, outcomes }) {
   document.title = `${health.level} · ${node} · proofgate`;
   renderHealth(health);
   renderAlarms(alarms);
+  renderTasks(tasks, TASK_NAME ?? "default");
   getElement("cluster").hidden = getElement("lookup").hidden = !cluster;
   if (!cluster) return setChildren("identity", node);
   setChildren("identity", `${node} · cluster ${cluster.cluster_id.slice(0, 8)} · term ${cluster.term} · log index ${formatCount(cluster.applied_index)}`);
@@ -110,7 +113,8 @@ function renderView({ status: { node, health, alarms, waits, weights, advice, cl
 
 async function refreshPage() {
   const refreshIndex = ++refreshCount;
-  const view = await fetchView().catch(() => null);
+  let refusal = null;
+  const view = await fetchView().catch((error) => void (refusal = error instanceof RangeError ? error.message : null));
   if (refreshIndex !== refreshCount) return;
   document.body.classList.toggle("stale", !view);
   if (view) {
@@ -120,7 +124,7 @@ async function refreshPage() {
   if (!view?.status.is_ready) Object.assign(roundHistory, { fetchAt: Math.min(roundHistory.fetchAt, performance.now() + HISTORY_RETRY_MS), intervalMs: HISTORY_RETRY_MS });
   if (view) return;
   document.title = "unreachable · proofgate";
-  const problem = `This node does not answer.${answeredAt ? ` The page shows its state at ${formatTime(answeredAt)}.` : ""}`;
+  const problem = refusal ?? `This node does not answer.${answeredAt ? ` The page shows its state at ${formatTime(answeredAt)}.` : ""}`;
   renderHealth({ level: "unreachable", problems: [problem] });
 }
 

@@ -24,8 +24,17 @@ function createAlarmItem(alarm, otherCount = 0) {
   const age = alarm.age_s < 60 ? "in the last minute" : `${Math.floor(alarm.age_s / 60)} min ago`;
   return createElement("li", { class: "refused" },
     createElement("b", {}, alarm.kind),
-    createElement("span", {}, `${alarm.node}: ${alarm.message}`),
+    createElement("span", {}, `${alarm.node}${alarm.task ? `, task ${alarm.task}` : ""}: ${alarm.message}`),
     createElement("small", {}, otherCount ? `${age}, and on ${otherCount} more node${otherCount > 1 ? "s" : ""}` : age));
+}
+
+/** Links to each task, if there are several. */
+export function renderTasks(tasks, selectedName) {
+  getElement("tasks").hidden = tasks.length < 2;
+  const createTaskLink = ({ name, phase, bank_count, ended_round }) =>
+    createElement("a", { href: `?task=${name}`, "aria-current": String(name === selectedName) },
+      createElement("b", {}, name), ` ${phase} · ${formatCount(bank_count)} banks · ${formatCount(ended_round)} rounds`);
+  setChildren("tasks", ...tasks.map(createTaskLink));
 }
 
 /** Shows one alarm of each recent kind, and folds all others into one line. */
