@@ -241,7 +241,8 @@ impl ClusterState {
 
     /// Returns whether the banks have set the pace of the latest ended round: it had `early_close`, and was published.
     pub fn is_paced_by_banks(&self) -> bool {
-        (self.archive.back()).is_some_and(|it| it.settings.early_close && it.phase == Phase::Published)
+        (self.archive.back())
+            .is_some_and(|it| it.settings.early_close && it.phase == Phase::Published)
     }
 
     /// Returns the plan of the round in progress, or else of the next one, if a model is loaded.

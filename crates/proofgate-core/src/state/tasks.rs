@@ -9,7 +9,9 @@ use super::{
     Changes, ClusterState, Command, Exclusions, Operation, OperationError, Roster, TaskOperation,
     operate::OrderRules,
 };
-use crate::{CoordinatorId, DEFAULT_TASK_NAME, Digest, MAX_TASK_COUNT, NamedTask, RoundSettings, TaskId};
+use crate::{
+    CoordinatorId, DEFAULT_TASK_NAME, Digest, MAX_TASK_COUNT, NamedTask, RoundSettings, TaskId,
+};
 
 impl ClusterState {
     /// Returns whether this is the state of the cluster, and not that of a further task.

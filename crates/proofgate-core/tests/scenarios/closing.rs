@@ -45,11 +45,19 @@ fn close_round(set_health: impl Fn(&mut TestLeader, u64)) -> (u64, TestLeader) {
 #[test]
 fn round_with_early_close_closes_once_its_whole_roster_is_accepted() {
     for early_close in [false, true] {
-        let settings = RoundSettings { early_close, ..create_settings() };
-        assert_eq!(encoding::decode(&encoding::encode(&settings)).ok(), Some(settings.clone()));
+        let settings = RoundSettings {
+            early_close,
+            ..create_settings()
+        };
+        assert_eq!(
+            encoding::decode(&encoding::encode(&settings)).ok(),
+            Some(settings.clone())
+        );
         let mut cluster = start_cluster_with(settings);
         cluster.operate(create_enrollment([9])).unwrap();
-        cluster.operate(Operation::Revoke(BankId(4).into())).unwrap();
+        cluster
+            .operate(Operation::Revoke(BankId(4).into()))
+            .unwrap();
         cluster.accept_banks(2..3);
         let (proof, last) = cluster.prepare(3, crate::support::proofs::ProofKind::Valid(0));
         cluster.submit(&last);
@@ -57,7 +65,10 @@ fn round_with_early_close_closes_once_its_whole_roster_is_accepted() {
         assert_eq!(cluster.get_round().phase, Phase::Open);
         cluster.decide(proof, &last);
         assert_eq!(cluster.get_round().is_complete(), early_close);
-        cluster.state.verify_evidence(&create_consortium(3)).unwrap();
+        cluster
+            .state
+            .verify_evidence(&create_consortium(3))
+            .unwrap();
         cluster.publish();
         assert_eq!(cluster.state.is_paced_by_banks(), early_close);
 

@@ -17,14 +17,19 @@ fn configure_task() -> (Cluster, NamedTask) {
     for operation in list_task_operations(&task, create_settings(), 3) {
         cluster.operate(operation).unwrap();
     }
-    cluster.state.verify_evidence(&create_consortium(3)).unwrap();
+    cluster
+        .state
+        .verify_evidence(&create_consortium(3))
+        .unwrap();
     (cluster, task)
 }
 
 #[test]
 fn submission_is_valid_in_one_task_and_only_from_its_banks() {
     let (mut cluster, task) = configure_task();
-    cluster.operate(Operation::Resume { round_limit: None }).unwrap();
+    cluster
+        .operate(Operation::Resume { round_limit: None })
+        .unwrap();
     cluster.advance();
     let foreign = cluster.prepare_valid(0);
     cluster.run_task(task.id, |task| {
@@ -65,8 +70,13 @@ fn committee_change_awaits_the_last_round_of_a_finished_task() {
 #[test]
 fn signer_of_a_task_signs_no_round_without_an_order_of_the_default_record() {
     let (mut stale, task) = configure_task();
-    let mut confirmed = Cluster { state: stale.state.clone(), log: stale.log.clone() };
-    confirmed.operate(Operation::Revoke(BankId(2).into())).unwrap();
+    let mut confirmed = Cluster {
+        state: stale.state.clone(),
+        log: stale.log.clone(),
+    };
+    confirmed
+        .operate(Operation::Revoke(BankId(2).into()))
+        .unwrap();
     let consortium = create_consortium(3).to_task(task.id);
     let create = |record| {
         create_signer(CoordinatorId(3), &consortium, Record::default()).with_order_record(record)

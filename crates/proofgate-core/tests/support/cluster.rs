@@ -51,11 +51,16 @@ impl Cluster {
         let (mut own, mut expected) = (Self { state, log }, self.state.clone());
         drive(&mut own);
         for command in own.log {
-            self.state.apply_to_task(task, command, &mut Changes::default());
+            self.state
+                .apply_to_task(task, command, &mut Changes::default());
         }
         // The cluster proposes the next committee to a task that has moved to one.
         let has_moved = own.state.committees != expected.tasks[&task].committees;
-        let state = if has_moved { self.state.tasks[&task].clone() } else { own.state };
+        let state = if has_moved {
+            self.state.tasks[&task].clone()
+        } else {
+            own.state
+        };
         expected.tasks.insert(task, state);
         assert!(self.state == expected, "isolated_tasks");
     }

@@ -174,11 +174,18 @@ pub fn list_setup_operations(settings: RoundSettings, bank_count: u32) -> [Opera
 /// Returns the task `name` as the cluster of `state` would create it now.
 pub fn create_task(state: &ClusterState, name: &str) -> NamedTask {
     let id = TaskId::from_random(compute_hash(&name).0, state.committees.get_latest().version);
-    NamedTask { id, name: name.into() }
+    NamedTask {
+        id,
+        name: name.into(),
+    }
 }
 
 /// Lists the operations that create `task` and start it with banks `0..bank_count`.
-pub fn list_task_operations(task: &NamedTask, settings: RoundSettings, bank_count: u32) -> [Operation; 5] {
+pub fn list_task_operations(
+    task: &NamedTask,
+    settings: RoundSettings,
+    bank_count: u32,
+) -> [Operation; 5] {
     let mut operations = list_setup_operations(settings, bank_count);
     operations[0] = Operation::CreateTask;
     operations.map(|operation| operation.to_task(Some(task)))
@@ -189,10 +196,16 @@ pub fn check_public_views(consortium: &Consortium, state: &ClusterState) {
     for task in state.list_tasks() {
         let orders: Vec<std::sync::Arc<Signed<Order>>> =
             encoding::decode(&encoding::encode(&task.operator_chain.list_public_orders())).unwrap();
-        let mut named = orders.iter().filter_map(|it| it.statement.operation.split_task().0);
-        assert!(named.all(|named| named.id == task.get_task()), "private_tasks");
+        let mut named = orders
+            .iter()
+            .filter_map(|it| it.statement.operation.split_task().0);
+        assert!(
+            named.all(|named| named.id == task.get_task()),
+            "private_tasks"
+        );
         let consortium = consortium.to_task(task.get_task());
-        let ordered = OrderedState::replay(&consortium, &task.committees, &orders).expect("public_views");
+        let ordered =
+            OrderedState::replay(&consortium, &task.committees, &orders).expect("public_views");
         assert!(
             ordered.chain.get_head() == state.operator_chain.get_head()
                 && ordered.settings == task.settings
@@ -221,7 +234,9 @@ pub fn create_operate_command(
 ) -> Command {
     // The command of release 0.3 refuses the default settings.
     let to_command = match operation {
-        Operation::Configure(_) | Operation::Upgrade(_) | Operation::ForTask(_) => Command::from_order,
+        Operation::Configure(_) | Operation::Upgrade(_) | Operation::ForTask(_) => {
+            Command::from_order
+        }
         _ => Command::Operate,
     };
     to_command(sign_as(OPERATOR, create_order(state, sequence_number, operation)).into())

@@ -15,10 +15,7 @@ use proofgate_proto::get_endpoint;
 use proofgate_transport::{Code, Peer, Status};
 use tokio::time::{sleep, timeout};
 
-use super::{
-    signing::LocalSigner,
-    task::RunningTasks,
-};
+use super::{signing::LocalSigner, task::RunningTasks};
 use crate::{
     failpoint,
     leader_connection::{LeaderConnection, ReceivedView},
@@ -108,7 +105,11 @@ impl Rejoiner {
     /// task that has ended once `MAX_RESTORE_FAILURES` attempts have failed, which `failure_counts` counts.
     async fn restore_tasks(&self, failure_counts: &mut BTreeMap<TaskId, u32>) -> bool {
         let describe = |task: &ClusterState| {
-            (task.get_task(), task.get_task_name().to_owned(), task.has_ended())
+            (
+                task.get_task(),
+                task.get_task_name().to_owned(),
+                task.has_ended(),
+            )
         };
         let tasks = Vec::from_iter(self.applied.read().list_tasks().map(describe));
         let (mut is_restored, mut alarm) = (true, None);
@@ -118,7 +119,11 @@ impl Rejoiner {
                 continue;
             };
             let cause = status.message();
-            tracing::warn!(task = name, cause, "cannot restore the data of the task yet");
+            tracing::warn!(
+                task = name,
+                cause,
+                "cannot restore the data of the task yet"
+            );
             let failure_count = failure_counts.entry(id).or_default();
             *failure_count += 1;
             if *failure_count < MAX_RESTORE_FAILURES || !has_ended {

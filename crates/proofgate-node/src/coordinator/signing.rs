@@ -365,7 +365,9 @@ impl LocalSigner {
                 .context("cannot create the signer's records")?;
             let mut task = StoredSigner::open(&node)?;
             let own = task.order_file.get_stored().unwrap_or_default();
-            if let Some(record) = (stored.order_file.get_stored()).and_then(|it| own.inherit_orders(&it)) {
+            if let Some(record) =
+                (stored.order_file.get_stored()).and_then(|it| own.inherit_orders(&it))
+            {
                 let signer = task.signer.into_inner();
                 task.signer = signer.with_order_record(Some(record.into())).into();
             }

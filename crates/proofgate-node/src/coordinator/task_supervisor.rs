@@ -102,7 +102,8 @@ pub(super) async fn list_tasks(
         name.as_deref()
             .is_none_or(|name| name == task.get_task_name())
     };
-    let tasks = TaskSummary::from_states(cluster.list_tasks().filter(is_requested).filter(may_read));
+    let tasks =
+        TaskSummary::from_states(cluster.list_tasks().filter(is_requested).filter(may_read));
     Ok(TaskList {
         committee_changes: cluster.committees.get_changes_after(0).to_vec(),
         tasks,

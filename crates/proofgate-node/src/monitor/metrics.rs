@@ -47,7 +47,11 @@ impl Metrics {
     /// Returns the same metrics, which count outcomes for the further task `name`.
     pub(super) fn to_task(&self, name: &str) -> Self {
         let task_labels = vec![("task", name.to_owned())];
-        Self { task_labels, ..self.clone() }.create_outcomes()
+        Self {
+            task_labels,
+            ..self.clone()
+        }
+        .create_outcomes()
     }
 
     /// `increase` sees no change in a series that starts at 1, so each starts at 0.

@@ -16,7 +16,10 @@ use std::{
     time::{Duration, Instant, SystemTime},
 };
 
-use axum::{extract::{FromRequestParts, Query}, http::{StatusCode, request::Parts}};
+use axum::{
+    extract::{FromRequestParts, Query},
+    http::{StatusCode, request::Parts},
+};
 use parking_lot::Mutex;
 use proofgate_core::{BankId, DEFAULT_TASK_NAME, NodeRegistry, Principal};
 use proofgate_dataplane::body::StoreUsage;
@@ -57,14 +60,22 @@ struct TaskMonitor(Arc<Monitor>);
 impl FromRequestParts<Arc<Monitor>> for TaskMonitor {
     type Rejection = (StatusCode, &'static str);
 
-    async fn from_request_parts(parts: &mut Parts, monitor: &Arc<Monitor>) -> Result<Self, Self::Rejection> {
+    async fn from_request_parts(
+        parts: &mut Parts,
+        monitor: &Arc<Monitor>,
+    ) -> Result<Self, Self::Rejection> {
         let query = Query::<BTreeMap<String, String>>::try_from_uri(&parts.uri).ok();
         let name = query.and_then(|mut query| query.remove("task"));
         let selected = match name.filter(|name| name != DEFAULT_TASK_NAME) {
-            Some(name) => (monitor.tasks.lock().get(&name).cloned()).filter(|it| it.get_cluster().is_some()),
+            Some(name) => {
+                (monitor.tasks.lock().get(&name).cloned()).filter(|it| it.get_cluster().is_some())
+            }
             None => Some(monitor.clone()),
         };
-        (selected.map(Self)).ok_or((StatusCode::NOT_FOUND, "this node runs no task with this name\n"))
+        (selected.map(Self)).ok_or((
+            StatusCode::NOT_FOUND,
+            "this node runs no task with this name\n",
+        ))
     }
 }
 
@@ -258,7 +269,9 @@ impl Monitor {
                 .and_then(|cluster| Some(cluster.weights.as_ref()?.to_string())),
             advice: cluster.iter().flat_map(list_advice).collect(),
             cluster,
-            tasks: self.get_cluster().map_or_else(Vec::new, |source| source.list_tasks()),
+            tasks: self
+                .get_cluster()
+                .map_or_else(Vec::new, |source| source.list_tasks()),
         }
     }
 }

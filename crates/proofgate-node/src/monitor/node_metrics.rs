@@ -157,10 +157,7 @@ impl Monitor {
     }
 }
 
-fn register_gauges<const N: usize>(
-    registry: &mut Registry,
-    gauges: [(&str, &str, f64); N],
-) {
+fn register_gauges<const N: usize>(registry: &mut Registry, gauges: [(&str, &str, f64); N]) {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }

@@ -46,7 +46,8 @@ impl Monitor {
         let tasks = self.tasks.lock().clone();
         for (name, task) in tasks {
             gauges.task = Some(name);
-            task.get_cluster().inspect(|it| gauges.add_task(&it.get_status()));
+            task.get_cluster()
+                .inspect(|it| gauges.add_task(&it.get_status()));
         }
         let mut alarms = Vec::new();
         for alarm in report.alarms {
@@ -91,11 +92,19 @@ impl Gauges {
         self.set_gauge("raft_term", "The Raft term", cluster.term as f64);
         let help = "The latest applied log entry";
         self.set_gauge("raft_applied_index", help, cluster.applied_index as f64);
-        self.set_gauge("voters", "Coordinators that vote", cluster.voters.len() as f64);
+        self.set_gauge(
+            "voters",
+            "Coordinators that vote",
+            cluster.voters.len() as f64,
+        );
         for node in &cluster.nodes {
             let labels = vec![("node", node.node.to_string())];
             // `max` over the coordinators ignores NaN, and the series stays.
-            let value = if node.is_unknown { f64::NAN } else { node.is_up.into() };
+            let value = if node.is_unknown {
+                f64::NAN
+            } else {
+                node.is_up.into()
+            };
             let help = "Whether the node is up; NaN if that is unknown";
             self.set_family("node_up", help, [(labels.clone(), value)]);
             let help = "Whether the node is drained";
@@ -110,7 +119,11 @@ impl Gauges {
                 .find(|round| round.phase == phase && round.get_replacement().is_none())
                 .map_or(0.0, |round| round.round as f64)
         };
-        self.set_gauge("paused", "Whether the opening of rounds is paused", task.is_paused);
+        self.set_gauge(
+            "paused",
+            "Whether the opening of rounds is paused",
+            task.is_paused,
+        );
         self.set_gauge("banks", "Enrolled banks", task.bank_count);
         let help = "The latest retained round that was published, or 0";
         self.set_gauge("published_round", help, find_latest(Phase::Published));
@@ -130,15 +143,31 @@ impl Gauges {
         };
         self.set_gauge("round", "The latest opened round", round.round as f64);
         for (name, help, time_ms) in [
-            ("round_duration_seconds", "Its scheduled duration", round.duration_ms),
-            ("round_remaining_seconds", "Time until its deadline", round.remaining_ms),
-            ("round_extension_seconds", "The sum of its extensions", round.extension_ms),
+            (
+                "round_duration_seconds",
+                "Its scheduled duration",
+                round.duration_ms,
+            ),
+            (
+                "round_remaining_seconds",
+                "Time until its deadline",
+                round.remaining_ms,
+            ),
+            (
+                "round_extension_seconds",
+                "The sum of its extensions",
+                round.extension_ms,
+            ),
         ] {
             self.set_gauge(name, help, time_ms as f64 / 1e3);
         }
         let help = "Its on-time submissions that await a body or a decision";
         self.set_gauge("round_pending", help, round.pending_count);
-        self.set_gauge("round_accepted", "Its accepted submissions", round.accepted_count);
+        self.set_gauge(
+            "round_accepted",
+            "Its accepted submissions",
+            round.accepted_count,
+        );
         let refusals = (round.refusals.iter())
             .map(|(reason, &count)| (vec![("reason", reason.clone())], count));
         self.set_family("round_refused", "Its refusals", refusals);

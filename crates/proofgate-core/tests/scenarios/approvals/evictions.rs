@@ -214,5 +214,8 @@ fn repeated_eviction_replays_in_the_view_of_every_task() {
 
     let finish = Operation::FinishTask.to_task(Some(&tasks[0]));
     cluster.order_approved(&[1, 2], &finish).unwrap();
-    assert_eq!(cluster.apply_step(1, &proposal, 0), Err(AuthorityError::NotTheNextStep));
+    assert_eq!(
+        cluster.apply_step(1, &proposal, 0),
+        Err(AuthorityError::NotTheNextStep)
+    );
 }

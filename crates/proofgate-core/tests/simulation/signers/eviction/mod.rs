@@ -211,6 +211,9 @@ impl Run {
         let may_fail = fault_rate > 0.0 || down_index.is_some();
         let options = EvictionOptions {
             accepts_lost_orders: self.accepts_lost_orders,
+            // A task that has yet to hand over lacks a majority without the leaver and the evicted member.
+            accepts_lost_rounds: !self.tasks.is_empty()
+                && self.world.oracle.events.contains("committee changed"),
             ..EvictionOptions::default()
         };
         let confirmed = self
@@ -268,7 +271,9 @@ impl Run {
                         rng.random_bool(fault_rate / 2.0),
                     );
                     let (index, task, request) = &calls[position];
-                    if let Some(response) = self.deliver_request(*index, *task, request, is_interrupted) {
+                    if let Some(response) =
+                        self.deliver_request(*index, *task, request, is_interrupted)
+                    {
                         driver.record_response(self.world.nodes[*index].id, response);
                         calls.swap_remove(position);
                     }
@@ -429,13 +434,10 @@ impl Run {
     /// The remaining members alone publish a further round.
     fn publish_round(&mut self, state: ClusterState) {
         self.world.adversary = None;
+        let members = Vec::from_iter(self.list_members(state.committees.get_latest()));
         let (known_count, log) = (state.certificates.len(), Vec::new());
         let mut cluster = Cluster { state, log };
         let has_published = (0..200).any(|_| {
-            // A further task may have yet to hand over.
-            let mut committee = cluster.state.committees.get_latest().clone();
-            committee.members.extend(cluster.state.list_newcomers().cloned());
-            let members = Vec::from_iter(self.list_members(&committee));
             self.world.advance_round(&mut cluster);
             for &index in &members {
                 self.replicas[index].state = cluster.state.clone();

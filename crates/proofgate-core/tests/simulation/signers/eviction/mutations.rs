@@ -81,7 +81,7 @@ fn mutate_field(rng: &mut StdRng, mut state: ClusterState) -> ClusterState {
         }
         (2, _) => (roster.banks.values_mut()).for_each(|enrollment| enrollment.first_round += 1),
         (3, _) => state.round_limit = Some(0),
-        (4, _) if state.is_default_task() => {
+        (4, _) if !state.operations.is_empty() => {
             let mut record = OperationRecord::clone(&state.operations[0]);
             record.error = Some("x".repeat(10_000));
             state.operations.push(record.into());

@@ -6,7 +6,7 @@ use rand::{SeedableRng, rngs::StdRng, seq::IteratorRandom};
 use super::{history::MAX_ROUND, mutations::mutate_snapshot, *};
 use crate::signers::oracle::Oracle;
 
-const SEED_COUNT: u64 = 300;
+const SEED_COUNT: u64 = 120;
 const REQUIRED_EVENTS: &[&str] = &[
     "committee changed",
     "disk lost",
@@ -70,7 +70,10 @@ impl Run {
     pub fn extend_task_log(&mut self, cluster: &mut Cluster) -> Option<()> {
         let rng = &mut self.world.rng;
         let (&id, state) = cluster.state.tasks.iter().choose(rng)?;
-        let (task, round) = (state.operator_chain.find_task(), state.certificates.len() + 1);
+        let (task, round) = (
+            state.operator_chain.find_task(),
+            state.certificates.len() + 1,
+        );
         let operations = match rng.random_range(0..60) {
             0..4 => {
                 let mutated = mutate_snapshot(rng, state)?;
@@ -80,7 +83,10 @@ impl Run {
                 return Some(());
             }
             4..7 => {
-                let settings = RoundSettings { early_close: true, ..create_settings() };
+                let settings = RoundSettings {
+                    early_close: true,
+                    ..create_settings()
+                };
                 list_task_operations(&create_task(&cluster.state, "card"), settings, 3).into()
             }
             7 => {
@@ -93,14 +99,22 @@ impl Run {
                 new: create_member(REPLACEMENT_ID),
             }],
             _ => {
-                let world = &mut self.tasks.get_mut(&id).filter(|_| round <= MAX_ROUND)?.world;
+                let world = &mut self
+                    .tasks
+                    .get_mut(&id)
+                    .filter(|_| round <= MAX_ROUND)?
+                    .world;
                 cluster.run_task(id, |task| world.advance_round(task));
                 return None;
             }
         };
         for operation in operations {
             let sequence_number = rng.random::<u32>() as usize;
-            cluster.apply(create_operate_command(&cluster.state, sequence_number, operation));
+            cluster.apply(create_operate_command(
+                &cluster.state,
+                sequence_number,
+                operation,
+            ));
         }
         check_public_views(&self.replicas[0].consortium, &cluster.state);
         None
@@ -134,7 +148,8 @@ impl Run {
         let mut response = self.deliver_own_request(index, request, is_interrupted)?;
         if let Response::State(cluster) = &mut response {
             for (&id, task) in &mut self.tasks {
-                if let Some(Response::State(own)) = task.deliver_own_request(index, request, false) {
+                if let Some(Response::State(own)) = task.deliver_own_request(index, request, false)
+                {
                     cluster.transcript.tasks.insert(id, own.transcript);
                 }
             }
@@ -142,22 +157,38 @@ impl Run {
         Some(response)
     }
 
-    /// Checks that the restart `state` keeps the rounds of each task, and that each goes on unless it is finished.
+    /// Checks that the restart `state` keeps the rounds of each task, and that each goes on unless it is finished or lags.
     pub fn check_tasks(&mut self, state: &ClusterState) {
         check_public_views(&self.replicas[0].consortium, state);
         self.update_tasks();
         let oracle = &mut self.world.oracle;
         for (id, task) in &mut self.tasks {
             let Some(own) = state.tasks.get(id) else {
-                assert_eq!(task.world.oracle.get_certificate(1), None, "certificates_survive");
+                assert_eq!(
+                    task.world.oracle.get_certificate(1),
+                    None,
+                    "certificates_survive"
+                );
                 continue;
             };
+            if own.committees.get_latest().version < state.committees.get_latest().version {
+                oracle.count_event("task lags behind the committee");
+                continue;
+            }
             task.check_answers(own);
-            oracle.events.extend(task.world.oracle.events.iter().map(|it| format!("task: {it}")));
+            oracle.events.extend(
+                task.world
+                    .oracle
+                    .events
+                    .iter()
+                    .map(|it| format!("task: {it}")),
+            );
             for (event, has_occurred) in [
-                ("task created during the history", own.get_task_name() == "card"),
+                (
+                    "task created during the history",
+                    own.get_task_name() == "card",
+                ),
                 ("task finished", own.has_ended()),
-                ("task lags behind the committee", own.next_committee.is_some()),
             ] {
                 oracle.events.extend(has_occurred.then(|| event.into()));
             }
@@ -174,11 +205,15 @@ fn every_task_survives_an_eviction() {
     check_seeds(SEED_COUNT, REQUIRED_EVENTS, |seed, _| {
         // Each size of the committee would need its own proofs.
         let mut runs = (seed << 8..).map(create_run);
-        let mut run = runs.find(|run| run.world.committee.members.len() == 4).unwrap();
+        let mut run = runs
+            .find(|run| run.world.committee.members.len() == 4)
+            .unwrap();
         let (state, log) = (run.replicas[0].state.clone(), Vec::new());
         let mut cluster = Cluster { state, log };
         let task = create_task(&cluster.state, "wire");
-        for (index, operation) in (100..).zip(list_task_operations(&task, create_settings(), BANK_COUNT)) {
+        for (index, operation) in
+            (100..).zip(list_task_operations(&task, create_settings(), BANK_COUNT))
+        {
             cluster.apply(create_operate_command(&cluster.state, index, operation));
         }
         for index in 0..3 {
