@@ -63,6 +63,7 @@ pub struct RoundSettings {
     pub upload_limit: Option<Duration>,
     /// Whether a round closes as soon as every bank of its roster is accepted. It saves the rest of `duration`, and is
     /// off by default because banks plan by the deadline. Turn it on if all banks submit at once; see journal/tasks.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub early_close: bool,
     /// With fewer accepted updates, a round is aborted and nothing is unmasked. The default is half
     /// of the roster, and at least the consortium's floor.

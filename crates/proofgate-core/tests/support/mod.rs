@@ -173,11 +173,7 @@ pub fn list_setup_operations(settings: RoundSettings, bank_count: u32) -> [Opera
 
 /// Returns the task `name` as the cluster of `state` would create it now.
 pub fn create_task(state: &ClusterState, name: &str) -> NamedTask {
-    let id = TaskId::from_random(compute_hash(&name).0, state.committees.get_latest().version);
-    NamedTask {
-        id,
-        name: name.into(),
-    }
+    NamedTask::new(name, &state.committees, [1; 16])
 }
 
 /// Lists the operations that create `task` and start it with banks `0..bank_count`.
