@@ -102,8 +102,8 @@ impl TaskSigners {
     /// Returns once the signer of each task has recorded every applied order. It then signs no round without them.
     pub async fn record_orders(&self) -> Result<(), Status> {
         // One that is not open yet inherits the orders of the default one.
-        let signers = self.list_signers().into_iter().map(|(_, signer)| signer);
-        try_join_all(signers.map(async |signer| signer.record_orders().await))
+        let signers = self.list_signers();
+        try_join_all(signers.iter().map(|(_, signer)| signer.record_orders()))
             .await
             .map(drop)
     }
