@@ -29,10 +29,18 @@ pub struct BlobRef {
 impl BlobRef {
     /// Returns the reference to `bytes`.
     pub fn compute(bytes: &[u8]) -> Self {
-        Self {
-            hash: Digest(Sha256::digest(bytes).into()),
-            length: bytes.len() as u64,
+        Self::compute_parts([bytes])
+    }
+
+    /// Returns the reference to the concatenation of `parts`.
+    pub fn compute_parts(parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Self {
+        let (mut hasher, mut length) = (Sha256::new(), 0);
+        for part in parts {
+            hasher.update(&part);
+            length += part.as_ref().len() as u64;
         }
+        let hash = Digest(hasher.finalize().into());
+        Self { hash, length }
     }
 }
 

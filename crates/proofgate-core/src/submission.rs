@@ -8,7 +8,7 @@ use proofgate_proof::{Parameters, ProvenUpdate, RoundContext};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Acceptance, AcceptanceTree, BankId, BankSigned, Digest, Refusal, Statement, encoding,
+    Acceptance, AcceptanceTree, BankId, BankSigned, BlobRef, Digest, Refusal, Statement, encoding,
     encoding::DecodeError, ids::SubmissionId,
 };
 
@@ -243,6 +243,17 @@ impl Participants {
     /// Returns the bytes that a certificate names.
     pub fn encode(&self) -> Vec<u8> {
         encoding::encode_versioned(Self::FORMAT_VERSION, self)
+    }
+
+    /// Returns the start of [`Self::encode`]. The canonical encoding of each participant follows it.
+    pub fn encode_prefix(&self) -> Vec<u8> {
+        encoding::encode_versioned(Self::FORMAT_VERSION, &self.0.len())
+    }
+
+    /// Returns the reference to [`Self::encode`], without holding that in memory.
+    pub fn compute_blob(&self) -> BlobRef {
+        let records = self.0.iter().map(encoding::encode);
+        BlobRef::compute_parts([self.encode_prefix()].into_iter().chain(records))
     }
 
     /// Decodes the output of [`Self::encode`].

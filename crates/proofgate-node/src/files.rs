@@ -8,6 +8,7 @@ use std::{
 };
 
 use proofgate_core::timeouts::RETRY_DELAY;
+use tempfile::NamedTempFile;
 
 const TEMPORARY_PREFIX: &str = ".partial-";
 
@@ -17,13 +18,16 @@ pub(crate) static SYNCED_FOLD_BYTES: AtomicU64 = AtomicU64::new(0);
 
 /// Replaces the file at `path` with `parts`, atomically and durably. Only the owner can read it.
 pub(crate) fn write_durably(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
-    let mut file = tempfile::Builder::new()
-        .prefix(TEMPORARY_PREFIX)
-        .tempfile_in(get_parent(path))?;
+    let mut file = create_temporary_file(get_parent(path))?;
     parts.iter().try_for_each(|part| file.write_all(part))?;
     file.as_file().sync_data()?;
     file.persist(path)?;
     sync_parent(path)
+}
+
+/// Creates a file that is deleted when it is dropped, or by [`prepare_directory`].
+pub(crate) fn create_temporary_file(directory: &Path) -> io::Result<NamedTempFile> {
+    (tempfile::Builder::new().prefix(TEMPORARY_PREFIX)).tempfile_in(directory)
 }
 
 /// Creates `directory` durably, and cleans up after interrupted calls of [`write_durably`]: it removes

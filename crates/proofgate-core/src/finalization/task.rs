@@ -40,7 +40,7 @@ pub enum Task {
         /// They cover each foreign subset once.
         releases: Vec<Release>,
     },
-    /// Stores the list of the participants of this seal. With 8 kB per bank, that takes longer than the result.
+    /// Stores the list of the participants of this seal.
     StoreParticipants(Seal),
     /// Has the signer sign the outputs of those two, and offers the signature to the others' polls.
     SignCertificate,

@@ -14,14 +14,17 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use proofgate_core::{BlobRef, Digest};
+use proofgate_core::{BlobRef, Digest, Participants};
 use proofgate_dataplane::blob::{ChunkIndex, ChunkedBlob};
 use proofgate_proto::blob::ReadBlob;
 use proofgate_transport::{DownloadChunks, Status};
 use tokio::sync::Semaphore;
 
-use super::model_parts::{
-    FROZEN_EXTENSION, ModelParts, TRAINED_EXTENSION, TrainedFile, verify_frozen_file,
+use super::{
+    model_parts::{
+        FROZEN_EXTENSION, ModelParts, TRAINED_EXTENSION, TrainedFile, verify_frozen_file,
+    },
+    participant_file::ParticipantFile,
 };
 use crate::{
     failpoint,
@@ -113,6 +116,22 @@ impl BlobFiles {
         Ok(())
     }
 
+    /// Makes the list `participants`, which is `blob`, durable. `file` holds a subset of it.
+    pub fn write_participants(
+        &self,
+        blob: BlobRef,
+        participants: &Participants,
+        mut file: ParticipantFile,
+    ) -> io::Result<()> {
+        failpoint::check_disk_space("blob_write")?;
+        file.append_participants(&participants.0)?;
+        let [_, trained_path] = self.get_paths(blob.hash);
+        for part_path in [&trained_path, &file.get_frozen_path(&trained_path)] {
+            self.garbage.lock().remove(part_path);
+        }
+        file.write_manifest(&trained_path, participants)
+    }
+
     pub async fn read_file(self: Arc<Self>, blob: BlobRef) -> Option<ChunkedBlob> {
         let read = |reader: &mut dyn Read, length| {
             let mut bytes = Vec::with_capacity(length as usize);
@@ -201,7 +220,7 @@ impl BlobFiles {
                 file.read_exact_at(&mut bytes, offset)?;
             } else {
                 let (mut reader, _) = TrainedFile::open(&trained_path)?.open_model()?;
-                reader.skip_bytes(offset)?;
+                reader.skip_bytes(offset);
                 reader.read_exact(&mut bytes)?;
             }
             io::Result::Ok(bytes.into())
@@ -218,14 +237,8 @@ impl BlobFiles {
     ) -> Option<T> {
         _ = self.recover_files(blob.hash);
         let [path, trained_path] = self.get_paths(blob.hash);
-        let whole_file = File::open(&path).ok();
-        let is_whole = whole_file.is_some();
-        let result = match whole_file {
-            Some(mut file) => (file.metadata()).and_then(|it| read(&mut file, it.len())),
-            None => (TrainedFile::open(&trained_path).and_then(TrainedFile::open_model))
-                .and_then(|(mut reader, length)| read(&mut reader, length)),
-        };
-        match result {
+        let is_whole = path.exists();
+        match open_blob(&path).and_then(|(mut reader, length)| read(&mut reader, length)) {
             Ok((found, output)) if found.hash == blob.hash => {
                 return (found == blob).then_some(output);
             }
@@ -364,9 +377,25 @@ fn is_corruption(error: &io::Error) -> bool {
     [ErrorKind::InvalidData, ErrorKind::UnexpectedEof].contains(&error.kind())
 }
 
-/// Returns the file of a blob that is not a model, for a reader without [`BlobFiles`].
-pub(super) fn get_blob_path(data_directory: &Path, hash: Digest) -> PathBuf {
-    data_directory.join(DIRECTORY_NAME).join(hash.to_string())
+/// Opens the blob that is at `path`, or else in two files, and returns it with its length.
+fn open_blob(path: &Path) -> io::Result<(Box<dyn Read>, u64)> {
+    if let Ok(file) = File::open(path) {
+        let length = file.metadata()?.len();
+        return Ok((Box::new(file), length));
+    }
+    let (reader, length) =
+        TrainedFile::open(&path.with_extension(TRAINED_EXTENSION))?.open_model()?;
+    Ok((Box::new(reader), length))
+}
+
+/// Returns `blob` if it is intact, for a reader without [`BlobFiles`].
+pub(super) fn read_blob(data_directory: &Path, blob: BlobRef) -> Option<Vec<u8>> {
+    let path = data_directory
+        .join(DIRECTORY_NAME)
+        .join(blob.hash.to_string());
+    let mut bytes = Vec::new();
+    open_blob(&path).ok()?.0.read_to_end(&mut bytes).ok()?;
+    (BlobRef::compute(&bytes) == blob).then_some(bytes)
 }
 
 #[cfg(test)]

@@ -289,10 +289,20 @@ impl BlobStore {
         bytes: Bytes,
         permit: OwnedSemaphorePermit,
     ) -> Result<(), Status> {
+        (self.run_write(blob, permit, move |files| files.write_file(blob, &bytes))).await
+    }
+
+    /// Runs `write`, which makes `blob` durable, and raises an alarm if it fails.
+    pub async fn run_write(
+        &self,
+        blob: BlobRef,
+        permit: OwnedSemaphorePermit,
+        write: impl FnOnce(&BlobFiles) -> std::io::Result<()> + Send + 'static,
+    ) -> Result<(), Status> {
         let files = self.files.clone();
         let write = move || {
             let _permit = permit;
-            files.write_file(blob, &bytes)
+            write(&files)
         };
         run_blocking(write).await.map_err(|error| {
             let message = format!("cannot write blob {}: {error}", blob.hash);

@@ -29,6 +29,7 @@ mod model_orders;
 mod model_parts;
 mod operator_api;
 mod order_file;
+mod participant_file;
 mod promotions;
 mod proof_copies;
 mod proposals;

@@ -1,10 +1,14 @@
 //! Stores a model as two files, so that all of its versions share their frozen tensors.
 //!
 //! `BLAKE3.frozen` holds the frozen tensors. `SHA256.trained` holds a [`Manifest`] and all other bytes.
+//! A [long list of participants](super::participant_file) has the same two files.
 
 use std::{
+    collections::VecDeque,
     fs::File,
     io::{self, BufRead, BufReader, Read, Seek},
+    ops::Range,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
 };
 
@@ -21,11 +25,17 @@ const MIN_FROZEN_BYTES: usize = 1 << 20;
 const COMPARISON_BUFFER_BYTES: usize = 1 << 18;
 
 #[derive(Serialize, Deserialize)]
-enum Manifest {
+pub(super) enum Manifest {
     Version1 {
         frozen_hash: [u8; 32],
         /// The lengths of the model's consecutive ranges. Those at odd indices are frozen.
         range_lengths: Vec<u64>,
+    },
+    /// The blob is the bytes after the manifest, followed by `frozen_ranges` of the frozen file.
+    Permuted {
+        frozen_hash: [u8; 32],
+        prefix_length: u64,
+        frozen_ranges: Vec<Range<u64>>,
     },
 }
 
@@ -77,13 +87,17 @@ impl<'a> ModelParts<'a> {
     }
 }
 
-/// An open `.trained` file, positioned after its manifest.
+/// An open `.trained` file.
 pub(super) struct TrainedFile {
-    reader: BufReader<File>,
-    range_lengths: Vec<u64>,
+    file: File,
+    manifest_length: u64,
+    ranges: VecDeque<FileRange>,
     pub frozen_hash: Digest,
     pub frozen_path: PathBuf,
 }
+
+/// 0 for the trained file or 1 for the frozen one, and some of its bytes.
+type FileRange = (usize, Range<u64>);
 
 impl TrainedFile {
     /// Fails with `InvalidData` if the manifest cannot be decoded.
@@ -93,13 +107,35 @@ impl TrainedFile {
         reader.fill_buf()?;
         let (manifest, _) = postcard::from_io((&mut reader, &mut []))
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        let Manifest::Version1 {
-            frozen_hash,
-            range_lengths,
-        } = manifest;
+        let manifest_length = reader.stream_position()?;
+        let mut offsets = [manifest_length, 0];
+        let mut take_range = |(length, file_index): (u64, usize)| {
+            let start = offsets[file_index];
+            offsets[file_index] = start.saturating_add(length);
+            (file_index, start..offsets[file_index])
+        };
+        let (frozen_hash, ranges) = match manifest {
+            Manifest::Version1 {
+                frozen_hash,
+                range_lengths,
+            } => {
+                let lengths = range_lengths.into_iter().zip((0..2).cycle());
+                (frozen_hash, lengths.map(take_range).collect())
+            }
+            Manifest::Permuted {
+                frozen_hash,
+                prefix_length,
+                frozen_ranges,
+            } => {
+                let prefix = [take_range((prefix_length, 0))].into_iter();
+                let ranges = frozen_ranges.into_iter().map(|range| (1, range));
+                (frozen_hash, prefix.chain(ranges).collect())
+            }
+        };
         Ok(Self {
-            reader,
-            range_lengths,
+            file: reader.into_inner(),
+            manifest_length,
+            ranges,
             frozen_hash: Digest(frozen_hash),
             frozen_path: get_frozen_path(path, Digest(frozen_hash)),
         })
@@ -110,54 +146,52 @@ impl TrainedFile {
         verify_frozen_file(&self.frozen_path, self.frozen_hash)
     }
 
-    /// Returns the whole model, and its length according to the two files.
-    pub fn open_model(mut self) -> io::Result<(ModelReader, u64)> {
+    /// Returns the whole blob, and its length according to the two files.
+    pub fn open_model(self) -> io::Result<(ModelReader, u64)> {
         let frozen = File::open(&self.frozen_path)?;
-        let end = self.reader.get_ref().metadata()?.len();
-        let length = end.saturating_sub(self.reader.stream_position()?) + frozen.metadata()?.len();
+        let end = self.file.metadata()?.len();
+        let length = end.saturating_sub(self.manifest_length) + frozen.metadata()?.len();
         let reader = ModelReader {
-            files: [self.reader, BufReader::new(frozen)],
-            remaining_lengths: self.range_lengths,
-            range_index: 0,
+            files: [self.file, frozen],
+            ranges: self.ranges,
         };
         Ok((reader, length))
     }
 }
 
-/// Reads each range of a model from its file.
+/// Reads each range of a blob from its file.
 pub(super) struct ModelReader {
-    files: [BufReader<File>; 2],
-    remaining_lengths: Vec<u64>,
-    range_index: usize,
+    files: [File; 2],
+    /// The bytes that remain.
+    ranges: VecDeque<FileRange>,
 }
 
 impl ModelReader {
     /// Advances by `byte_count` bytes without reading them.
-    pub fn skip_bytes(&mut self, mut byte_count: u64) -> io::Result<()> {
-        let mut offsets = [0, 0];
-        for (index, length) in
-            (self.remaining_lengths.iter_mut().enumerate()).skip(self.range_index)
-        {
-            let skipped_count = byte_count.min(*length);
-            (*length, byte_count) = (*length - skipped_count, byte_count - skipped_count);
-            offsets[index % 2] += skipped_count as i64;
+    pub fn skip_bytes(&mut self, mut byte_count: u64) {
+        while let Some((_, range)) = self.ranges.front_mut() {
+            let length = range.end.saturating_sub(range.start);
+            if byte_count < length {
+                range.start += byte_count;
+                return;
+            }
+            byte_count -= length;
+            self.ranges.pop_front();
         }
-        (self.files.iter_mut().zip(offsets))
-            .try_for_each(|(file, offset)| file.seek_relative(offset))
     }
 }
 
 impl Read for ModelReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        while self.remaining_lengths.get(self.range_index) == Some(&0) {
-            self.range_index += 1;
-        }
-        let Some(remaining_length) = self.remaining_lengths.get_mut(self.range_index) else {
+        self.skip_bytes(0);
+        let Some((file_index, range)) = self.ranges.front_mut() else {
             return Ok(0);
         };
-        let file = &mut self.files[self.range_index % 2];
-        let byte_count = file.take(*remaining_length).read(buffer)?;
-        *remaining_length -= byte_count as u64;
+        let length = buffer.len().min((range.end - range.start) as usize);
+        // The kernel refuses an offset beyond `i64::MAX`, which only a corrupt manifest has.
+        let offset = range.start.min(i64::MAX as u64 / 2);
+        let byte_count = self.files[*file_index].read_at(&mut buffer[..length], offset)?;
+        range.start += byte_count as u64;
         Ok(byte_count)
     }
 }
@@ -169,7 +203,7 @@ pub(super) fn verify_frozen_file(path: &Path, hash: Digest) -> io::Result<bool> 
     Ok(hasher.finalize() == hash.0)
 }
 
-fn get_frozen_path(trained_path: &Path, frozen_hash: Digest) -> PathBuf {
+pub(super) fn get_frozen_path(trained_path: &Path, frozen_hash: Digest) -> PathBuf {
     trained_path.with_file_name(format!("{frozen_hash}.{FROZEN_EXTENSION}"))
 }
 

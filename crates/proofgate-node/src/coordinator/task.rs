@@ -22,7 +22,7 @@ use super::{
     delivery::BankDelivery,
     distributor::ResultDistributor,
     exchange::OwnSignatures,
-    finalizer::{Components, FinalizerDriver},
+    finalizer::{Components, FinalizerDriver, ParticipantWriter},
     fold_files::FoldFiles,
     folds::FoldRunner,
     header_queue::HeaderQueue,
@@ -348,6 +348,7 @@ fn create_finalizer(
             FoldFiles::open(replica.clone(), blobs.clone(), signer.synced_fold.clone())?,
         ),
         mask_sums: MaskSums::new(node.clone(), applied.clone(), signer.clone()),
+        participants: ParticipantWriter::new(applied.clone(), blobs.clone()),
         distributor: ResultDistributor::new(
             node.clone(),
             applied.clone(),
@@ -369,6 +370,7 @@ fn start_finalizer(router: Router, finalizer: FinalizerDriver, tasks: &mut Tasks
         blobs,
         folds,
         mask_sums,
+        participants,
         distributor,
         ..
     } = &finalizer.components;
@@ -377,6 +379,7 @@ fn start_finalizer(router: Router, finalizer: FinalizerDriver, tasks: &mut Tasks
     tasks.spawn(folds.clone().follow_log());
     tasks.spawn(folds.clone().connect_to_adders());
     tasks.spawn(mask_sums.clone().sum_rounds());
+    tasks.spawn(participants.clone().follow_log());
     tasks.spawn(distributor.clone().push_certificates());
     let router = (signatures.add_routes(router))
         .route(blobs, BlobStore::handle_store)

@@ -11,7 +11,7 @@ use proofgate_core::{
 };
 use proofgate_transport::Status;
 
-use super::{blob_files::get_blob_path, signing::LocalSigner};
+use super::{blob_files::read_blob, signing::LocalSigner};
 use crate::{
     node::{Node, to_retry},
     raft::{AppliedState, Replica},
@@ -133,6 +133,5 @@ pub(super) fn describe_tasks(
 }
 
 pub(super) fn read_participants(node: &Node, blob: BlobRef) -> Option<Participants> {
-    let bytes = std::fs::read(get_blob_path(&node.config.data_directory, blob.hash)).ok()?;
-    (BlobRef::compute(&bytes) == blob).then(|| Participants::decode(&bytes).ok())?
+    Participants::decode(&read_blob(&node.config.data_directory, blob)?).ok()
 }

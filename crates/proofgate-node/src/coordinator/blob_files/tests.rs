@@ -1,3 +1,4 @@
+use proofgate_core::{BankId, BankSigned, Commitment, Header, Participant};
 use proofgate_model::{Dtype, Model, TensorView};
 use tempfile::TempDir;
 
@@ -303,4 +304,55 @@ async fn corrupt_trained_file_affects_only_its_model() {
         assert!(fixture.read_model(blob).await.is_none(), "{offset}");
         assert!(fixture.read_model(other).await.is_some(), "{offset}");
     }
+}
+
+fn create_participant(bank: u32, byte: u8) -> Participant {
+    let (key, digest) = ([byte; 32].into(), Digest([byte; 32]));
+    let commitment = Commitment {
+        cluster_id: digest,
+        round: 1,
+        model_hash: digest,
+        bank: BankId(bank),
+        limits: (1, 1, 1),
+        bytes: vec![byte; 1_000].into(),
+    };
+    let header = Header {
+        cluster_id: digest,
+        round: 1,
+        model_hash: digest,
+        bank: BankId(bank),
+        commitment: digest,
+        proof: digest,
+        masked_update: digest,
+    };
+    Participant {
+        commitment: BankSigned::sign(commitment, &key).into(),
+        header: BankSigned::sign(header, &key).into(),
+    }
+}
+
+#[tokio::test]
+async fn participants_that_were_written_in_another_order_are_read_in_bank_order() {
+    let fixture = Fixture::create();
+    let participants = Participants(
+        [1, 7, 200, 70_000]
+            .map(|it| create_participant(it, it as u8))
+            .into(),
+    );
+    let (expected, blob) = (participants.encode(), participants.compute_blob());
+    let mut file = ParticipantFile::create(&fixture.files.directory).unwrap();
+    for indices in [2..3, 0..1] {
+        file.append_participants(&participants.0[indices]).unwrap();
+    }
+    let replaced = [create_participant(1, 1), create_participant(200, 0)];
+    assert!(file.is_subset(&participants) && !file.is_subset(&Participants(replaced.into())));
+    (fixture.files.write_participants(blob, &participants, file)).unwrap();
+    (0..3).for_each(|_| fixture.collect_garbage(&[blob]));
+    assert_eq!(fixture.read_model(blob).await.unwrap(), expected);
+    let data_directory = fixture.files.directory.parent().unwrap();
+    assert_eq!(read_blob(data_directory, blob).unwrap(), expected);
+    let range = fixture.files.clone().read_range(blob.hash, 1_500..4_500);
+    assert_eq!(range.await.unwrap(), expected[1_500..4_500]);
+    (0..4).for_each(|_| fixture.collect_garbage(&[]));
+    assert_eq!(fixture.list_paths(""), [] as [PathBuf; 0]);
 }

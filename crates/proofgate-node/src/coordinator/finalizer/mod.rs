@@ -1,5 +1,6 @@
 //! Drives the [`Finalizer`] of each round: it runs the tasks that the machine lists, and reports their results.
 
+mod participants;
 mod result;
 mod tasks;
 
@@ -13,6 +14,7 @@ use futures::{
     future::{AbortHandle, OptionFuture, abortable},
     stream::FuturesUnordered,
 };
+pub(super) use participants::ParticipantWriter;
 use proofgate_core::{
     BlobRef, CoordinatorId,
     finalization::{Finalizer, FinalizerAction, FinalizerInputs, SummedSet, Task, TaskEvent},

@@ -16,7 +16,10 @@ use proofgate_proof::{MaskedSum, Parameters};
 use proofgate_proto::{MIB, get_endpoint};
 use proofgate_transport::{Endpoint, Rpc, Status};
 
-use super::result::{AuditedResult, Failure, ResultInputs, compute_result};
+use super::{
+    participants::ParticipantWriter,
+    result::{AuditedResult, Failure, ResultInputs, compute_result},
+};
 use crate::{
     coordinator::{
         blobs::BlobStore, distributor::ResultDistributor, exchange::OwnSignatures,
@@ -43,6 +46,7 @@ pub(in crate::coordinator) struct Components {
     pub blobs: Arc<BlobStore>,
     pub folds: Arc<FoldRunner>,
     pub mask_sums: Arc<MaskSums>,
+    pub participants: Arc<ParticipantWriter>,
     pub distributor: Arc<ResultDistributor>,
 }
 
@@ -326,13 +330,14 @@ impl<'a> TaskRunner<'a> {
             .mask_sums
             .wait_for_complete(self.get_number())
             .await;
-        let encode = move || {
-            let participants = sums.to_participants();
-            (participants.encode(), participants.compute_root())
-        };
-        let (bytes, accepted_root) = run_blocking(encode).await;
-        let blob = self.components.blobs.store_blob(bytes.into()).await?;
-        Ok(Output::Participants(blob, accepted_root))
+        let participants = Arc::new(run_blocking(move || sums.to_participants()).await);
+        let (blob, accepted_root) = tokio::join!(
+            self.components
+                .participants
+                .store_list(participants.clone()),
+            run_blocking(move || participants.compute_root())
+        );
+        Ok(Output::Participants(blob?, accepted_root))
     }
 
     async fn compute_result(
