@@ -20,6 +20,8 @@ from proofgate.errors import (
     ProofgateError,
     RefusedError,
     ServiceTimeoutError,
+    TaskFinishedError,
+    UnknownTaskError,
 )
 from proofgate.model import Model, write_initial_model
 from proofgate.reader import PromotedModel, Reader
@@ -42,6 +44,8 @@ __all__ = [
     "Round",
     "RoundEnd",
     "ServiceTimeoutError",
+    "TaskFinishedError",
+    "UnknownTaskError",
     "__version__",
     "write_initial_model",
 ]

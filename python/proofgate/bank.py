@@ -15,7 +15,7 @@ from typing import Any
 from proofgate import _native
 from proofgate._kept import Origin
 from proofgate._tensors import Weights
-from proofgate.errors import AlreadySubmittedError, InvalidTensorError
+from proofgate.errors import AlreadySubmittedError, InvalidTensorError, TaskFinishedError
 from proofgate.model import Model
 
 _logger = logging.getLogger("proofgate")
@@ -145,6 +145,16 @@ class Round:
     def __repr__(self) -> str:
         return f"Round(number={self.number}, model={self.model!r})"
 
+    @functools.cached_property
+    def settings(self) -> dict[str, bool | int | float | str]:
+        """The verified values of `operator attach --set`. The first access may call the service."""
+        return self._native.fetch_attachments()[0]
+
+    @functools.cached_property
+    def files(self) -> dict[str, bytes]:
+        """The verified contents of each `operator attach --file`, by file name."""
+        return self._native.fetch_attachments()[1]
+
     @property
     def remaining_seconds(self) -> float:
         """The time until the deadline, which the service may extend."""
@@ -222,31 +232,50 @@ class Round:
 
 
 class Bank:
-    """A member bank, configured by the `bank.toml` at `config_path`."""
+    """A member bank, configured by the `bank.toml` at `config_path`.
+
+    `task` names one of the cluster's models, or raises `UnknownTaskError`. One bank can train
+    several tasks at once, with one thread for each.
+    """
 
     def __init__(self, config_path: str | PathLike[str]) -> None:
         self._native = _native.Bank(config_path)
+        self._tasks = {"default": self._native}
         self.id = self._native.get_id()
 
-    def await_next_round(self) -> Round:
-        """Wait for an open round that this bank has not joined yet.
+    def _select_task(self, name: str) -> _native.Bank:
+        if name in self._tasks:
+            return self._tasks[name]
+        # If two threads select one task at once, both get the first result.
+        return self._tasks.setdefault(name, self._native.select_task(name))
+
+    def await_next_round(self, *, task: str = "default") -> Round:
+        """Wait for an open round that this bank has not joined yet, or raise `TaskFinishedError`.
 
         A submission that is unfinished, even from a process that crashed, is completed first.
         """
-        return Round(self._native.await_next_round(), self._native)
+        native = self._select_task(task)
+        return Round(native.await_next_round(), native)
 
-    def iterate_rounds(self, round_count: int | None = None) -> Iterator[Round]:
-        """Yield `round_count` rounds, or all. Awaits the end of each, and logs an abort.
+    def iterate_rounds(
+        self, round_count: int | None = None, *, task: str = "default"
+    ) -> Iterator[Round]:
+        """Yield `round_count` rounds, or all until the task is finished.
 
-        A bank that has fallen behind continues with the open round.
+        Awaits the end of each, and logs an abort. A bank that has fallen behind continues with the
+        open round.
         """
         for _ in itertools.count() if round_count is None else range(round_count):
-            training_round = self.await_next_round()
+            try:
+                training_round = self.await_next_round(task=task)
+            except TaskFinishedError:
+                return
             yield training_round
             if (reason := training_round._native.await_abort_reason()) is not None:
                 _logger.warning("round %d was aborted: %s", training_round.number, reason)
 
-    def fetch_model(self, round_number: int | None = None) -> Model:
+    def fetch_model(self, round_number: int | None = None, *, task: str = "default") -> Model:
         """Download the model after `round_number`; by default the latest. 0 is the initial one."""
-        model, ended_round = self._native.fetch_model(round_number)
-        return Model(model, Origin(self._native, ended_round))
+        native = self._select_task(task)
+        model, ended_round = native.fetch_model(round_number)
+        return Model(model, Origin(native, ended_round))

@@ -54,3 +54,11 @@ class AlreadySubmittedError(ProofgateError):
 
 class OutcomeUnknownError(ProofgateError):
     """The bank lost access while its submission was undecided, so it may be in the model."""
+
+
+class UnknownTaskError(ProofgateError):
+    """The named task does not exist, or this key is not a member of it. Nothing was sent."""
+
+
+class TaskFinishedError(ProofgateError):
+    """The operator has finished the task, and its last round has ended."""

@@ -56,6 +56,7 @@ def run_client(
     bank: Bank,
     client: ClientApp | Client | NumPyClient,
     *,
+    task: str = "default",
     round_count: int | None = None,
     train_config: _Config | None = None,
     evaluate_config: _Config | None = None,
@@ -67,9 +68,10 @@ def run_client(
     reset: Sequence[str] = (),
     training_dtype: Any = None,
 ) -> list[Receipt]:
-    """Train with `client` in `round_count` rounds, or in all, and return the receipts.
+    """Train with `client` in `round_count` rounds of `task`, or in all, and return the receipts.
 
-    Each round sends the train message of Flower's FedAvg, with `train_config` and "server-round".
+    Each round sends the train message of Flower's FedAvg. Its config has the task's attached
+    settings, then `train_config`, which overrides them, and "server-round".
     If the operator has declared metrics, the evaluate message comes first, and the declared ones
     among the metrics of both replies are reported; none if the evaluation fails. `node_config` and
     `run_config` go into the `Context`. With `keep_statistics`, the client gets its own running
@@ -95,8 +97,9 @@ def run_client(
     history = LoadHistory()
     evaluated_names: set[str] = set()
     receipts = []
-    for training_round in bank.iterate_rounds(round_count):
+    for training_round in bank.iterate_rounds(round_count, task=task):
         model, number = training_round.model, training_round.number
+        settings = training_round.settings
         order = _find_order(model, tensor_names)
         arrays = model.convert_to_initial_dtypes()
         kept_names = history.select_kept_names(model._native, model._origin, keep_statistics)
@@ -117,14 +120,14 @@ def run_client(
         evaluation: _Metrics | None = {}
         if training_round.metric_ranges:
             try:
-                evaluation = exchange.evaluate(evaluate_config or {})
+                evaluation = exchange.evaluate({**settings, **(evaluate_config or {})})
             except _NoResultError as error:
                 _log_failure(f"round {number} gets no metrics", error)
                 evaluation = None
             evaluated_names.update(evaluation or ())
         arrays_before_noise.clear()
         try:
-            trained, metrics = exchange.train(train_config or {})
+            trained, metrics = exchange.train({**settings, **(train_config or {})})
             _check_divergence(model, trained)
         except _NoResultError as error:
             _log_failure(f"round {number} is skipped", error)

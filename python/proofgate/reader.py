@@ -39,19 +39,21 @@ class PromotedModel:
         path: str | PathLike[str],
         tag: str,
         consortium_path: str | PathLike[str] = "consortium.toml",
+        *,
+        task: str = "default",
     ) -> Self:
         """Read the files of `save` or `proofgate model get --tag`, with no key and no connection.
 
-        Raises `ConfigurationError` unless the model was promoted to `tag` in that cluster.
+        Raises `ConfigurationError` unless the model was promoted to `tag` in that `task`.
         """
-        return cls(_native.PromotedModel(path, tag, consortium_path))
+        return cls(_native.PromotedModel(path, task, tag, consortium_path))
 
 
 class Reader:
-    """Downloads promoted models, with the key of a reader, any other operator or a bank."""
+    """Downloads the promoted models of `task`, with the key of a reader, an operator or a bank."""
 
-    def __init__(self, config_path: str | PathLike[str]) -> None:
-        self._native = _native.Reader(config_path)
+    def __init__(self, config_path: str | PathLike[str], *, task: str = "default") -> None:
+        self._native = _native.Reader(config_path, task)
 
     def fetch_model(self, tag: str) -> PromotedModel:
         """Download the model that was last promoted to `tag`, or raise `ProofgateError`."""

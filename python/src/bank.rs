@@ -2,10 +2,10 @@
 
 use std::{collections::BTreeMap, ffi::OsString, path::PathBuf, time::Instant};
 
-use proofgate_client::{BankConfig, Error};
+use proofgate_client::{BankConfig, Error, SettingValue};
 use proofgate_core::RoundResult;
 use proofgate_model::with_default_float_environment;
-use pyo3::{prelude::*, pybacked::PyBackedBytes};
+use pyo3::{prelude::*, pybacked::PyBackedBytes, types::PyDict};
 
 use crate::{
     errors::convert_error,
@@ -36,11 +36,15 @@ impl Bank {
         .map(Self)
     }
 
+    fn select_task(&self, py: Python<'_>, name: &str) -> PyResult<Self> {
+        run_call(py, self.0.select_task(name)).map(Self)
+    }
+
     fn get_id(&self) -> u32 {
         self.0.get_id().0
     }
 
-    /// Returns a text that identifies this bank in this cluster.
+    /// Returns a text that identifies this bank in this task of this cluster.
     fn get_key(&self) -> String {
         let committees = self.0.get_session().get_committees();
         format!("{}-{}", self.get_id(), committees.get_latest().cluster_id)
@@ -106,6 +110,27 @@ impl Round {
         metrics
             .map(|metric| (metric.name.clone(), (metric.minimum, metric.maximum)))
             .collect()
+    }
+
+    /// Returns the attached settings and files.
+    fn fetch_attachments<'py>(
+        &self,
+        py: Python<'py>,
+    ) -> PyResult<(Bound<'py, PyDict>, Bound<'py, PyDict>)> {
+        let attached = run_call(py, self.bank.fetch_attachments(&self.round))?;
+        let (settings, files) = (PyDict::new(py), PyDict::new(py));
+        for (name, value) in &attached.settings {
+            match value {
+                SettingValue::Boolean(value) => settings.set_item(name, value),
+                SettingValue::Integer(value) => settings.set_item(name, value),
+                SettingValue::Float(value) => settings.set_item(name, value),
+                SettingValue::Text(value) => settings.set_item(name, value),
+            }?;
+        }
+        for (name, bytes) in &attached.files {
+            files.set_item(name, &bytes[..])?;
+        }
+        Ok((settings, files))
     }
 
     fn get_remaining_seconds(&self) -> f64 {

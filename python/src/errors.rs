@@ -11,6 +11,8 @@ import_exception!(proofgate.errors, OutcomeUnknownError);
 import_exception!(proofgate.errors, ProofgateError);
 import_exception!(proofgate.errors, RefusedError);
 import_exception!(proofgate.errors, ServiceTimeoutError);
+import_exception!(proofgate.errors, TaskFinishedError);
+import_exception!(proofgate.errors, UnknownTaskError);
 
 pub fn convert_error(error: impl Into<Error>) -> PyErr {
     let error = error.into();
@@ -27,6 +29,8 @@ pub fn convert_error(error: impl Into<Error>) -> PyErr {
         }
         Error::Model(_) => InvalidTensorError::new_err(message),
         Error::Timeout { .. } => ServiceTimeoutError::new_err(message),
+        Error::TaskFinished(_) => TaskFinishedError::new_err(message),
+        Error::UnknownTask { .. } => UnknownTaskError::new_err(message),
         Error::File(_) | Error::Identity(_) | Error::WrongRole { .. } => {
             ConfigurationError::new_err(message)
         }

@@ -13,8 +13,11 @@ pub struct Reader(Session);
 #[pymethods]
 impl Reader {
     #[new]
-    fn new(py: Python<'_>, config_path: PathBuf) -> PyResult<Self> {
-        let open = async { Session::open(&ClientConfig::load(&config_path)?) };
+    fn new(py: Python<'_>, config_path: PathBuf, task: &str) -> PyResult<Self> {
+        let open = async {
+            let session = Session::open(&ClientConfig::load(&config_path)?)?;
+            session.select_task(task).await
+        };
         run_call(py, open).map(Self)
     }
 
@@ -33,8 +36,15 @@ pub struct PromotedModel(proofgate_client::PromotedModel);
 #[pymethods]
 impl PromotedModel {
     #[new]
-    fn new(py: Python<'_>, path: PathBuf, tag: &str, consortium_path: PathBuf) -> PyResult<Self> {
-        let read = async { proofgate_client::PromotedModel::read(&path, "default", tag, &consortium_path) };
+    fn new(
+        py: Python<'_>,
+        path: PathBuf,
+        task: &str,
+        tag: &str,
+        consortium_path: PathBuf,
+    ) -> PyResult<Self> {
+        let read =
+            async { proofgate_client::PromotedModel::read(&path, task, tag, &consortium_path) };
         run_call(py, read).map(Self)
     }
 

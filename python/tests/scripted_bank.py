@@ -22,9 +22,9 @@ class ScriptedBank:
 
     def __init__(self, model, errors):
         self.model, self.errors, self.submissions = model, [*errors, None], []
-        self.metric_ranges = {}
+        self.metric_ranges, self.settings = {}, {}
 
-    def iterate_rounds(self, round_count=None):
+    def iterate_rounds(self, round_count=None, task="default"):
         for index in range(len(self.errors)):
             self.number = index + 1
             yield self

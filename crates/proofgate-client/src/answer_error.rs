@@ -60,6 +60,10 @@ pub(crate) enum AnswerError {
         "the promotion is not that of the tag {0:?}, as a member of the latest committee signs it"
     )]
     WrongPromotion(String),
+    #[error(
+        "the orders do not lead to the head in the announcement of round {0}, or hide one of this task"
+    )]
+    UnlinkedOrders(u64),
     #[error("it adds no signature to the charter")]
     NoNewSignature,
 }

@@ -19,8 +19,8 @@ use proofgate_proof::{ProveError, ProvenUpdate, RoundContext, prepare_prover, pr
 use proofgate_proto::bank::{CurrentRound, RoundInfo};
 
 use crate::{
-    Accepted, BankConfig, CertifiedRound, EndedRound, Error, ModelDelivery, PreparedSubmission,
-    Round, SendOptions, Session, Update,
+    Accepted, Attachments, BankConfig, CertifiedRound, EndedRound, Error, ModelDelivery,
+    PreparedSubmission, Round, SendOptions, Session, Update,
     deadline::prepare_connections,
     delivery::ModelHolder,
     fingerprint::UpdateFingerprint,
@@ -218,6 +218,15 @@ impl Bank {
             }
             min_round = round + 1;
         }
+    }
+
+    /// Returns the settings and the files that the admins have attached to the task, as of `round`.
+    pub async fn fetch_attachments(&self, round: &Round) -> Result<Arc<Attachments>, Error> {
+        (self
+            .0
+            .session
+            .fetch_attachments(&round.announcement.statement))
+        .await
     }
 
     /// Returns when training for `round` should stop, which may be in the past. It leaves the time that

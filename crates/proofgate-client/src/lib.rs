@@ -20,6 +20,7 @@
 mod accepted;
 mod advice;
 mod answer_error;
+mod attachments;
 pub mod audit;
 mod bank;
 mod catch_up;
@@ -65,6 +66,7 @@ pub use operator::{
 };
 pub use output_file::{refuse_url, write_output_file};
 pub use promotion::{PromotedModel, SignedPromotion};
+pub use proofgate_core::state::{Attachments, SettingValue};
 pub use reads::CertifiedRound;
 pub use receipt_file::{ReceiptFile, read_receipt};
 pub use refusal::{RefusalError, SignedRefusal, read_refusal};

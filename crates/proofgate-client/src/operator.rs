@@ -224,7 +224,10 @@ impl Operator {
     /// Returns the result of the operators' chain on which a majority agrees.
     pub async fn get_ordered_state(&self) -> Result<OrderedState, Error> {
         self.0.follow_committee().await?;
-        let orders = self.0.call_majority(ListOrders, Schedule::BULK).await?;
+        let orders = self
+            .0
+            .call_majority(ListOrders::default(), Schedule::BULK)
+            .await?;
         OrderedState::replay(&self.0.0.consortium, &self.0.get_committees(), &orders)
             .map_err(|violation| Error::Inconsistent(violation.to_string()))
     }

@@ -11,7 +11,8 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    CommitteeChain, Consortium, CoordinatorId, NamedTask, Role, flow::UploadTerms,
+    CommitteeChain, Consortium, CoordinatorId, Digest, NamedTask, Role, flow::UploadTerms,
+    state::Attachments,
 };
 use proofgate_proto::{FileError, get_endpoint, load_consortium};
 use proofgate_transport::{Client, Endpoint, Identity, Status};
@@ -51,6 +52,7 @@ pub(crate) struct SessionState {
     pub download_rate: Mutex<Option<f64>>,
     pub cross_check: Mutex<CrossCheck>,
     pub deadline: Mutex<Option<Deadline>>,
+    pub chain_position: Mutex<Option<ChainPosition>>,
     last_cause: Mutex<String>,
     observer: Mutex<Option<Observer>>,
     directory: PathBuf,
@@ -138,6 +140,7 @@ impl Session {
             download_rate: Mutex::default(),
             cross_check: Mutex::new(CrossCheck::new()),
             deadline: Mutex::default(),
+            chain_position: Mutex::default(),
             last_cause: Mutex::default(),
             observer: Mutex::default(),
             directory,
@@ -349,6 +352,14 @@ fn get_position(chain: &Chain) -> (u32, u64) {
         chain.committees.get_latest().version,
         chain.get_ended_round(),
     )
+}
+
+/// How far a client has followed the operators' chain, and what is attached to its task there.
+#[derive(Clone, Default)]
+pub(crate) struct ChainPosition {
+    pub(crate) order_count: u64,
+    pub(crate) head: Digest,
+    pub(crate) attachments: Arc<Attachments>,
 }
 
 /// The latest deadline that a coordinator has reported.

@@ -196,8 +196,11 @@ pub struct HasLeftUnsealed {
 }
 
 /// Asks for the operators' chain, oldest order first. This is a linearizable read.
-#[derive(Clone, Debug)]
-pub struct ListOrders;
+#[derive(Clone, Debug, Default)]
+pub struct ListOrders {
+    /// The number of first orders to leave out, which the caller has.
+    pub skipped_count: u64,
+}
 
 /// Asks for the digest and, if decided, the outcome of each of the caller's headers in a round.
 /// This is a linearizable read.

@@ -22,7 +22,7 @@ pub struct ClientOptions {
     /// The longest time without an answer from any node [default: the file's timeouts.request, or 30s]
     #[arg(long, global = true, value_name = "DURATION", value_parser = proofgate_core::duration::parse_duration)]
     timeout: Option<Duration>,
-    /// The task that the command concerns; `proofgate status` lists them [default: default]
+    /// The task that the command concerns; `operator task list` and a bank's `status` list them [default: default]
     #[arg(long, global = true, value_name = "NAME")]
     pub task: Option<String>,
 }

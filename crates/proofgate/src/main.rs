@@ -1,6 +1,7 @@
 //! The `proofgate` command line.
 
 mod archive;
+mod attachments;
 mod audit;
 mod authority;
 mod bench;
@@ -66,6 +67,8 @@ enum Command {
     /// Download a certified or a promoted model
     #[command(subcommand)]
     Model(model::ModelCommand),
+    /// Print the settings, and save the files, that the admins have attached to a round
+    Attachments(attachments::ReadOptions),
     /// Prove and submit a bank's trained weights. A refusal has exit status 3
     Submit(submit::SubmitOptions),
     /// Verify a receipt
@@ -109,6 +112,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Status(options) => run_single_threaded(options.run()),
         Command::Doctor(options) => run_single_threaded(options.run()),
         Command::Model(command) => run_single_threaded(command.run()),
+        Command::Attachments(options) => run_single_threaded(options.run()),
         Command::Submit(options) => run_single_threaded(options.run()),
         Command::Receipt(command) => command.run(),
         Command::Refusal(command) => command.run(),

@@ -28,6 +28,7 @@ use self::{
     model_sources::ModelSources,
 };
 use crate::{
+    attachments::AttachOptions,
     client_options::ClientOptions,
     consortium::FloorOption,
     export::export_cluster,
@@ -145,6 +146,8 @@ enum OrderCommand {
     Checkpoints(models::CheckpointOptions),
     /// Change settings from the next round on, and print the changes. A key that the file lacks keeps its value, in a table too
     Configure(configure::ConfigureOptions),
+    /// Give the banks signed settings and files, from the next round on. Without an option, list them
+    Attach(AttachOptions),
     #[command(flatten)]
     Action(Action),
     /// Lock out a coordinator and its site without its cooperation, even if it leads. The others that are up must be a majority
@@ -204,7 +207,7 @@ impl OperatorCommand {
                 match command {
                     Action(action) => action.is_for_one_task(),
                     Start(_) | LoadModel(_) | Rollback(_) | Promote(_) | Checkpoints(_)
-                    | Configure(_) => true,
+                    | Configure(_) | Attach(_) => true,
                     Task(_) | Restore(_) | Evict { .. } | AddCoordinator { .. } => false,
                 }
             }
@@ -314,6 +317,7 @@ impl OrderCommand {
             Self::Promote(options) => options.plan(operator).await?.run(operator).await,
             Self::Checkpoints(options) => options.run(operator).await,
             Self::Configure(options) => options.run(operator).await,
+            Self::Attach(_) => self.plan(operator, client).await?.run(operator).await,
             Self::Action(action) => {
                 let operation = action.into_operation(operator, client).await?;
                 if matches!(operation, Operation::Resume { .. })
@@ -355,6 +359,7 @@ impl OrderCommand {
             Self::Promote(options) => return options.plan(operator).await,
             Self::Checkpoints(options) => vec![options.create_operation(operator).await?],
             Self::Configure(options) => vec![Operation::Configure(options.plan(operator).await?)],
+            Self::Attach(options) => Vec::from_iter(options.plan(operator).await?),
             Self::Action(action) => match action.into_operation(operator, client).await? {
                 resume @ Operation::Resume { .. } => {
                     let version = configure::plan_rules_version(operator).await?;

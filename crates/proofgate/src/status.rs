@@ -5,9 +5,12 @@ use std::fmt::Write;
 use anyhow::{Context, ensure};
 use clap::Args;
 use proofgate_client::Operator;
-use proofgate_core::{BankId, Principal, Role, text::quote_text};
+use proofgate_core::{BankId, DEFAULT_TASK_NAME, Principal, Role, text::quote_text};
 use proofgate_proto::{
-    advice::list_advice, bank::RoundInfo, health::Health, status::ClusterStatus,
+    advice::list_advice,
+    bank::{RoundInfo, TaskSummary},
+    health::Health,
+    status::ClusterStatus,
 };
 use serde_json::json;
 
@@ -16,6 +19,7 @@ use crate::{
     history::{
         format_bank_outcomes, format_delay, format_phase, format_round, format_round_detail,
     },
+    operator::tasks::describe_task,
     output::{print_json, print_line},
     report::{format_bounds, format_certified_report, format_report},
 };
@@ -51,7 +55,12 @@ impl StatusOptions {
         let session = self.client.open_task_session().await?;
         let is_bank = session.get_identity().get_principal().role == Role::Bank;
         if is_bank && self.round.is_none() && self.bank.is_none() {
-            return self.print_round_info(&session.get_round().await?);
+            let info = session.get_round().await?;
+            let mut tasks = session.list_tasks().await?;
+            self.print_round_info(&info, &tasks)?;
+            tasks.retain(|task| !self.json && task.name != DEFAULT_TASK_NAME);
+            return (tasks.iter())
+                .try_for_each(|task| print_line(format_args!("task {}", describe_task(task))));
         }
         let operator = Operator::from_session(session)?;
         let describe_missing = || match self.round {
@@ -85,7 +94,7 @@ impl StatusOptions {
         }
     }
 
-    fn print_round_info(&self, info: &RoundInfo) -> anyhow::Result<()> {
+    fn print_round_info(&self, info: &RoundInfo, tasks: &[TaskSummary]) -> anyhow::Result<()> {
         let latest = info
             .latest_certificate
             .as_ref()
@@ -99,7 +108,9 @@ impl StatusOptions {
                     "is_on_roster": current.is_on_roster,
                 })
             });
-            return print_json(&json!({"current": current, "latest_certificate": latest}));
+            return print_json(
+                &json!({"current": current, "latest_certificate": latest, "tasks": tasks}),
+            );
         }
         let report = latest
             .and_then(format_certified_report)

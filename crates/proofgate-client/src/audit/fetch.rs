@@ -113,7 +113,7 @@ impl Session {
 
     /// Returns the operators' chain, oldest order first, without verifying it.
     pub async fn list_orders(&self) -> Result<Vec<Arc<Signed<Order>>>, Error> {
-        self.call_coordinators(ListOrders, Schedule::BULK, |_| Ok(()))
+        self.call_coordinators(ListOrders::default(), Schedule::BULK, |_| Ok(()))
             .await
     }
 
@@ -123,7 +123,7 @@ impl Session {
         let (coordinators, committees) = (self.list_coordinators(None), self.get_committees());
         let attempts: Vec<_> = (coordinators.iter())
             .map(|(_, endpoint)| {
-                (self.0.client).call(endpoint, ListOrders, self.0.timeouts.request)
+                (self.0.client).call(endpoint, ListOrders::default(), self.0.timeouts.request)
             })
             .collect();
         let chains = call_hedged(attempts, coordinators.len() / 2 + 1, Duration::ZERO).await;

@@ -164,6 +164,7 @@ impl Operation {
                 _,
             ) => false,
             (Promote(promotion), Promote(other)) => promotion.tag == other.tag,
+            (Attach(change), Attach(other)) => change.overlaps(other),
             (ForTask(own), ForTask(other)) => {
                 own.task == other.task && own.operation.overwrites(&other.operation)
             }

@@ -128,6 +128,7 @@ impl<'a> Authority<'a> {
             | Configure(_)
             | SetSizes(_)
             | SetCheckpoints(_)
+            | Attach(_)
             | Enroll(_)
             | RotateKey(..)
             | Revoke(_)

@@ -16,6 +16,7 @@
 
 mod admission;
 mod approval;
+mod attachments;
 mod authority;
 mod bodies;
 mod body_reports;
@@ -77,6 +78,7 @@ use std::{
 
 pub use admission::MAX_ATTEMPTS;
 pub use approval::{Approvals, PROPOSAL_LIFETIME, Proposal, SignedProposal};
+pub use attachments::{AttachmentChange, Attachments, SettingValue};
 pub use authority::{Authority, AuthorityError};
 pub use body_reports::{BodyReport, BodyReports, Holder};
 use bytes::Bytes;

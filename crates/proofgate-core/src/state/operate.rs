@@ -182,6 +182,7 @@ impl ClusterState {
                 let enrolled = self.roster.list_keys().find(|(_, key)| keys.contains(key));
                 enrolled.map_or(Ok(()), |(bank, _)| Err(OperationError::KeyEnrolled(bank)))
             }
+            Operation::Attach(ref change) => self.check_attachments(change),
             Operation::SetCheckpoints(policy) => Ok(policy.validate()?),
             Operation::RecordRefusal { ref cause, .. } => {
                 Err(OperationError::RecordedRefusal(cause.clone()))

@@ -5,7 +5,10 @@ use std::{collections::BTreeSet, fmt};
 use proofgate_model::{Model, ModelError, OptimizerState};
 use serde::{Deserialize, Serialize};
 
-use super::{CheckpointPolicy, PriorTraining, Promotion, SealedOperation, TaskOperation, Upgrade};
+use super::{
+    AttachmentChange, CheckpointPolicy, PriorTraining, Promotion, SealedOperation, TaskOperation,
+    Upgrade,
+};
 use crate::{
     BankId, BankSizes, CoordinatorId, Digest, Grant, Member, ModelState, OperatorKey, Principal,
     PublicKey, Registration, RoundSettings,
@@ -108,6 +111,8 @@ pub enum Operation {
     CreateTask,
     /// Pauses the task of the enclosing [`Self::ForTask`] for good. The current round runs to its end.
     FinishTask,
+    /// Changes the settings and the files that the task's banks read, from the next round on.
+    Attach(AttachmentChange),
 }
 
 impl Operation {
@@ -199,6 +204,11 @@ impl fmt::Display for Operation {
             Self::Sealed(_) => write!(formatter, "an operation on another task"),
             Self::CreateTask => write!(formatter, "create"),
             Self::FinishTask => write!(formatter, "finish"),
+            Self::Attach(change) => write!(
+                formatter,
+                "attach {:.1000}",
+                itertools::join(change.list_descriptions(), ", ")
+            ),
             Self::Pause => write!(formatter, "pause"),
             Self::Resume { round_limit: None } => write!(formatter, "resume"),
             Self::Resume {

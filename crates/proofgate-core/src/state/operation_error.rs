@@ -123,6 +123,18 @@ pub enum OperationError {
     #[error("the id of the task {0:?} is not derived from that name and this cluster")]
     InvalidTaskId(String),
     #[error(
+        "the name {0:?} of an attachment is invalid; expected 1 to 128 ASCII letters, digits, `-`, `_` or `.`, not starting with `.`"
+    )]
+    InvalidAttachmentName(String),
+    #[error("the attached setting {0:?} is not finite")]
+    NonFiniteSetting(String),
+    #[error("the task's attachments would have {length} bytes; the limit is {limit}")]
+    AttachmentsTooLong { length: usize, limit: usize },
+    #[error(
+        "the cluster keeps every version of every attachment, and these would exceed its limit of {0} bytes"
+    )]
+    AttachmentQuotaExceeded(usize),
+    #[error(
         "the task {0:?} still runs a round under the previous committee; wait for that round, or abort it, or finish the task"
     )]
     TaskBehindCommittee(String),

@@ -85,6 +85,7 @@ impl OrderedValues<'_> {
             | Operation::Promote(_)
             | Operation::MoveCoordinator(..)
             | Operation::SetCheckpoints(_)
+            | Operation::Attach(_)
             | Operation::SetSizes(_)
             | Operation::AddOperator(_)
             | Operation::SetOperator(..)

@@ -61,6 +61,7 @@ impl Operation {
             | Enroll(_)
             | SetSizes(_)
             | SetCheckpoints(_)
+            | Attach(_)
             | Promote(_)
             | Pause
             | Resume { .. }
@@ -120,7 +121,7 @@ impl Operation {
     }
 
     /// Returns whether this is the sealed form of an operation on `task`.
-    pub(super) fn is_sealed_for(&self, task: TaskId) -> bool {
+    pub fn is_sealed_for(&self, task: TaskId) -> bool {
         matches!(*self, Self::Sealed(sealed) if sealed == SealedOperation::from_digest(task, sealed.digest))
     }
 }
@@ -208,6 +209,11 @@ impl OperatorChain {
 
     /// Returns the orders for a member of the task whose view this is. The operations on other tasks are sealed.
     pub fn list_public_orders(&self) -> Vec<Arc<Signed<Order>>> {
+        self.list_public_orders_after(0)
+    }
+
+    /// Does the same as [`Self::list_public_orders`], without the first `skipped_count` orders.
+    pub fn list_public_orders_after(&self, skipped_count: usize) -> Vec<Arc<Signed<Order>>> {
         let seal_order = |order: &Arc<Signed<Order>>| match order.statement.operation.seal() {
             Some(sealed) => Arc::new(Signed {
                 statement: order.statement.with_operation(sealed),
@@ -215,7 +221,11 @@ impl OperatorChain {
             }),
             None => order.clone(),
         };
-        self.orders.iter().map(seal_order).collect()
+        self.orders
+            .iter()
+            .skip(skipped_count)
+            .map(seal_order)
+            .collect()
     }
 }
 

@@ -69,7 +69,7 @@ fn apply_order(cluster: &mut Cluster, generator: &mut Generator) {
 fn draw_operation(state: &ClusterState, generator: &mut Generator) -> Operation {
     let principal = generator.draw_principal();
     let (id, ended_round) = (principal.id, state.certificates.len() as u64);
-    match generator.0.random_range(0..34) {
+    match generator.0.random_range(0..35) {
         0..=5 => Operation::Configure(generator.draw_round_settings()),
         6 => Operation::LoadModel {
             state: generator.draw_model_state(),
@@ -145,6 +145,15 @@ fn draw_operation(state: &ClusterState, generator: &mut Generator) -> Operation 
             })
         }
         30 => Operation::RevokeKeys([create_operator_key(id).key].into()),
+        31 => {
+            let name = generator.vary_value("rate".into(), Generator::draw_text);
+            let value = generator.draw_option(0.8, |it| SettingValue::Float(it.draw_f64()));
+            let file = generator.draw_option(0.8, |it| it.draw_text().into());
+            Operation::Attach(AttachmentChange {
+                settings: [(name.clone(), value)].into(),
+                files: [(name, file)].into(),
+            })
+        }
         _ => {
             let round_limit = generator.draw_option(0.5, Generator::draw_u64);
             generator.vary_value(Operation::Resume { round_limit }, |_| Operation::Pause)

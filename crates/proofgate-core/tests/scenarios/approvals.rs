@@ -169,6 +169,7 @@ fn no_key_and_no_site_gives_an_admin_order_alone() {
         }),
         configure_retention(1),
         Operation::SetSizes(None),
+        Operation::Attach(Default::default()),
         Operation::SetCheckpoints(CheckpointPolicy::default()),
         create_enrollment([9]),
         Operation::RotateKey(BankId(1), get_public_key(&derive_key(BankId(1), 1))),

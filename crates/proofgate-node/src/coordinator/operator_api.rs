@@ -118,13 +118,14 @@ async fn find_order(
 async fn list_orders(
     api: Arc<OperatorApi>,
     _: Peer,
-    _: ListOrders,
+    ListOrders { skipped_count }: ListOrders,
 ) -> Result<Vec<Arc<Signed<Order>>>, Status> {
     if crate::failpoint::trigger("list_orders") {
         return Ok(Vec::new());
     }
     api.replica.catch_up().await?;
-    Ok(api.applied.read().operator_chain.list_public_orders())
+    let chain = &api.applied.read().operator_chain;
+    Ok(chain.list_public_orders_after(skipped_count as usize))
 }
 
 /// Until the upgrade, only the caller's certificate shows that it is an operator, as in version 1.

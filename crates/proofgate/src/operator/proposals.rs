@@ -19,6 +19,7 @@ use super::{
     model_sources::ModelSources, models,
 };
 use crate::{
+    attachments::print_change,
     client_options::ClientOptions,
     files::{read_bytes, write_file},
     output::{print_json, print_line},
@@ -77,9 +78,10 @@ impl ProposeOptions {
         let admin = operator.get_session().get_identity().get_principal();
         (proposals.state.get_authority()).check_role(admin, OperatorRole::Admin)?;
         let plan = self.command.plan(operator, client).await?;
-        if let Some(first) = plan.operations.first() {
-            proposals.state.check_key_operation(first)?;
-        }
+        let first = plan.operations.first();
+        proposals
+            .state
+            .check_key_operation(first.context("the command orders nothing")?)?;
         let proposal = operator.create_proposal(&proposals, plan.operations)?;
         print_proposal(&proposal, Some(&proposals))?;
         let name = match &self.output {
@@ -350,6 +352,11 @@ fn print_proposal(proposal: &SignedProposal, proposals: Option<&Proposals>) -> a
             let old = state.map_or_else(RoundSettings::default, |state| state.settings.clone());
             (describe_differences(&old, new)?.iter())
                 .try_for_each(|it| print_line(format_args!("  changes {}", escape_text(it))))?;
+        }
+        // JSON has one line per byte of a file.
+        if let Operation::Attach(change) = operation.split_task().1 {
+            print_change(change, "  ")?;
+            continue;
         }
         (serde_json::to_string_pretty(operation)?.lines())
             .try_for_each(|line| print_line(format_args!("  {}", escape_text(line))))?;

@@ -9,11 +9,15 @@ use proofgate_core::{
     NamedTask, RoundSettings,
     state::{Operation, OperationError},
 };
+use proofgate_proto::bank::TaskSummary;
 
 use super::{
     Plan, bank_list::BankList, configure::ConfigureOptions, model_sources::ModelSources, models,
 };
-use crate::output::{print_json, print_line};
+use crate::{
+    attachments::AttachedValues,
+    output::{print_json, print_line},
+};
 
 #[derive(Subcommand)]
 pub enum TaskCommand {
@@ -45,6 +49,8 @@ pub struct CreateOptions {
     /// A TOML file with the settings that differ from the defaults. Those of other tasks do not apply
     #[arg(long, value_name = "FILE")]
     settings: Option<PathBuf>,
+    #[command(flatten)]
+    attached: AttachedValues,
     /// Open no round until `resume`
     #[arg(long)]
     paused: bool,
@@ -77,6 +83,7 @@ impl CreateOptions {
         };
         settings.training.replace_outdated_rules();
         operator.check_settings(&settings)?;
+        let attachment = self.attached.create_operation(Default::default(), &[])?;
         let banks = self.banks.resolve_keys(operator).await?;
         let charter = operator.get_session().get_consortium().get_charter();
         let floor = charter.map_or(1, |charter| charter.participant_floor);
@@ -118,6 +125,7 @@ impl CreateOptions {
                 Operation::Enroll(banks),
                 Operation::from_model(&model.0, &model.1)?,
             ])
+            .chain(attachment)
             .chain((!self.paused).then_some(Operation::Resume { round_limit: None }));
         Ok(Plan {
             operations: operations.map(|it| it.to_task(Some(&task))).collect(),
@@ -132,11 +140,13 @@ pub async fn print_tasks(session: &Session, json: bool) -> anyhow::Result<()> {
     if json {
         return print_json(&tasks);
     }
-    tasks.iter().try_for_each(|task| {
-        let model = (task.model_hash).map_or("no model".into(), |hash| format!("model {hash:.16}"));
-        print_line(format_args!(
-            "{}: {}, {} banks, {} rounds have ended, {model}",
-            task.name, task.phase, task.bank_count, task.ended_round
-        ))
-    })
+    tasks.iter().map(describe_task).try_for_each(print_line)
+}
+
+pub fn describe_task(task: &TaskSummary) -> String {
+    let model = (task.model_hash).map_or("no model".into(), |hash| format!("model {hash:.16}"));
+    format!(
+        "{}: {}, {} banks, {} rounds have ended, {model}",
+        task.name, task.phase, task.bank_count, task.ended_round
+    )
 }

@@ -1,7 +1,7 @@
 //! Further tasks, through the command line and the Rust client.
 
 use futures::future::try_join_all;
-use proofgate_client::{Bank, Error};
+use proofgate_client::{Bank, Error, SettingValue};
 use proofgate_core::RoundSettings;
 
 use crate::{
@@ -69,6 +69,25 @@ async fn second_task_trains_its_own_model_and_its_evidence_verifies_offline() {
     let outsider = banks[2].select_task("wire").await;
     assert!(matches!(outsider, Err(Error::UnknownTask { .. })));
 
+    shell.write_file("schema.json", "[]");
+    shell.write_file("large.bin", vec![0; 1 << 20]);
+    for (options, expected) in [
+        ("--file large.bin", "the limit is 1048576"),
+        ("--set rate=nan", "\"rate\" is not finite"),
+        ("--set ../rate=1", "\"../rate\" of an attachment is invalid"),
+        ("--set rate=1 --set rate=2", "more than once"),
+        ("--remove rate", "names no attachment"),
+    ] {
+        shell.expect_error(&format!("proofgate operator attach {options}"), expected);
+    }
+    shell.expect_exit(
+        "proofgate operator attach --set rate=0,01",
+        2,
+        "a number such as 0.01",
+    );
+    cluster.run_operator("attach --task wire --set rate=0.5 --file schema.json");
+    cluster.run_operator("attach --set loss=focal");
+
     // Both tasks have a round 1 at once.
     let members = select_task(&banks[..2], "wire").await;
     open_task_round(&cluster, "wire");
@@ -86,6 +105,20 @@ async fn second_task_trains_its_own_model_and_its_evidence_verifies_offline() {
             .unwrap();
         rounds.push(round);
     }
+    cluster.run_operator("attach --task wire --set rate=2");
+    let attached = members[0].fetch_attachments(&rounds[0]).await.unwrap();
+    assert_eq!(
+        attached.settings,
+        [("rate".into(), SettingValue::Float(0.5))].into()
+    );
+    assert_eq!(
+        bank_shell.run_script("proofgate attachments"),
+        "loss = \"focal\"\n"
+    );
+    assert_contains(
+        &bank_shell.run_script("proofgate status"),
+        "\ntask wire: running, 3 banks",
+    );
     let default_end = cluster.finish_round(&banks[2..]).await;
     let end = members[0].await_round_end(&rounds[0]).await.unwrap();
     assert_eq!(end.model.to_flat(), [1.0 + 3.0 * STEP; DIMENSION]);
@@ -105,6 +138,15 @@ async fn second_task_trains_its_own_model_and_its_evidence_verifies_offline() {
     let late_round = late_bank.await_next_round().await.unwrap();
     let end = cluster.finish_round(&members).await;
     assert_eq!(end.model.to_flat(), [1.0 + 4.5 * STEP; DIMENSION]);
+    let changed = members[0].fetch_attachments(&late_round).await.unwrap();
+    assert_eq!(
+        (&changed.settings["rate"], &changed.files),
+        (&SettingValue::Integer(2), &attached.files)
+    );
+    assert_eq!(
+        members[0].fetch_attachments(&rounds[0]).await.unwrap(),
+        attached
+    );
     let refused = late_bank.submit(&late_round, vec![4_i16; DIMENSION]).await;
     assert!(matches!(refused, Err(Error::Refused(_))), "{refused:?}");
 
@@ -224,6 +266,14 @@ async fn two_sites_approve_a_task_and_no_update_is_sent_in_two_tasks() {
     first.write_file("change.toml", "retained_rounds = 7");
     let id = propose(&first, "configure change.toml --task wire");
     assert_contains(&approve(&second, &id), "changes retained_rounds: 12 -> 7");
+    let id = propose(
+        &first,
+        "attach --task wire --set rate=0.1 --file change.toml",
+    );
+    assert_contains(
+        &approve(&second, &id),
+        "  rate = 0.1\n  file change.toml of 19 bytes with hash",
+    );
     approve(&second, &propose(&first, "enroll --task wire --banks 5"));
     approve(&second, &propose(&first, "task finish wire"));
     assert_contains(
