@@ -59,3 +59,8 @@ What to try, in order:
 2. Place fewer bodies on a node whose machine is busy. The detector only reacts to a node that is much slower than the others.
 3. A fold that restarts after an overdue holder takes all waiting bodies at once. Bound it, so that receipts keep flowing.
 4. Verification takes 0.17 s on an idle verifier, and delivery 1.9 to 2.4 s.
+
+## The second question
+
+Do the four fixes of [pipelined-folds.md](pipelined-folds.md#the-real-round) bring the receipts to 4 s, and if not, what do the folds wait for? Is the delivery limited by the service or by the simulated banks?
+One machine has neither the tunnels' cost nor a machine that a coordinator and an ingest node saturate together. The cluster is the same.

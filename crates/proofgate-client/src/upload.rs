@@ -240,6 +240,17 @@ impl BankUpload<'_> {
         }
     }
 
+    /// Adds the addresses of those `nodes` that `state` has taken as new targets.
+    fn add_endpoints<'e>(
+        &self,
+        state: &ResumableUpload,
+        nodes: impl IntoIterator<Item = &'e Endpoint>,
+    ) {
+        for node in nodes.into_iter().filter(|it| state.contains(it.principal)) {
+            (self.endpoints.lock().entry(node.principal)).or_insert_with(|| node.clone());
+        }
+    }
+
     /// Calls `node` until it answers with a result or an error, on as many connections as that takes.
     async fn call_until_answered(
         &self,
@@ -317,7 +328,13 @@ impl Call<'_> {
             UploadStatus::Queued {
                 next_status_ms,
                 needs_polls,
+                ref referral,
             } => {
+                if let Some(node) = referral {
+                    let state = &mut *upload.state.lock();
+                    state.record_referral(node.principal);
+                    upload.add_endpoints(state, [node]);
+                }
                 let duration = Duration::from_millis(next_status_ms.into());
                 (upload.state.lock()).record_wait(self.node, duration, Instant::now().into());
                 upload.record.lock().record_wait(duration);
@@ -338,13 +355,11 @@ impl Call<'_> {
             is_awaiting_bank: self.has_waited(Duration::from_millis(1)),
         });
         let terms = (upload.session).find_upload_terms(upload.request.header.statement.round);
-        let (state, endpoints) = (&mut *upload.state.lock(), &mut *upload.endpoints.lock());
+        let state = &mut *upload.state.lock();
         let now = Instant::now().into();
         state.record_status(held_bytes, &list_principals(partners), terms, now);
-        for partner in partners.iter().filter(|it| state.contains(it.principal)) {
-            (endpoints.entry(partner.principal)).or_insert_with(|| partner.clone());
-        }
-        let record = &mut *upload.record.lock();
+        upload.add_endpoints(state, partners);
+        let (endpoints, record) = (upload.endpoints.lock(), &mut *upload.record.lock());
         let start_offset = previous_bytes.max(latest.start_offset);
         let byte_count = latest.received_bytes.saturating_sub(start_offset);
         record.record_status(byte_count, latest.received_bytes);

@@ -79,6 +79,8 @@ pub enum UploadStatus {
         next_status_ms: u32,
         /// Whether the bank must keep polling, because heartbeats cannot list all waiting uploads.
         needs_polls: bool,
+        /// A node without a queue, to which the bank may move.
+        referral: Option<Endpoint>,
     },
 }
 

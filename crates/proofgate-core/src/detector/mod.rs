@@ -23,6 +23,9 @@ use crate::{
     timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY},
 };
 
+/// While several sites seem slow, a node must be this many times as late to be degraded.
+const WIDESPREAD_FACTOR: u32 = 5;
+
 /// What the leader knows of one process.
 #[derive(Clone, Debug)]
 pub struct Observation<'a> {
@@ -70,7 +73,11 @@ pub fn assess_nodes(
     // One site alone must not be able to depose a leader.
     let late_nodes = find_slow_ends(&polls, SLOW_COORDINATOR_DELAY, 2);
     let copies = list_paths(&live, registry, |it| it.copy_delays);
-    let slow_nodes = find_slow_ends(&copies, SLOW_COPY_DELAY, 1);
+    let mut slow_nodes = find_slow_ends(&copies, SLOW_COPY_DELAY, 1);
+    // Each ejection loads the other nodes, and makes them test new paths. Under load, that would eject one after the other.
+    if registry.count_sites(slow_nodes.iter().copied()) > 1 {
+        slow_nodes = find_slow_ends(&copies, SLOW_COPY_DELAY * WIDESPREAD_FACTOR, 1);
+    }
     let assess_node = |observation: &Observation| {
         let (node, is_silent) = (observation.node, observation.silence >= NODE_DOWN_TIMEOUT);
         if is_silent && is_node_unknown(Some(observation.silence), leader_uptime) {

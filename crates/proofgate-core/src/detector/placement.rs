@@ -6,6 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
+
 use super::Health;
 use crate::{BankId, Principal, Role, SiteId};
 
@@ -76,6 +78,22 @@ impl Placement {
             targets.push(remaining.remove(choices[(product >> 64) as usize]));
         }
         targets.into_iter().map(|(node, _)| node).collect()
+    }
+
+    /// Returns the site with which that of `node` shares its bodies, if the sites form pairs of about equal size.
+    /// A fold moves a sum to every coordinator for each pair of sites that has bodies: two instead of six, at four sites.
+    pub fn find_paired_site(&self, node: Principal) -> Option<SiteId> {
+        let own_site = self.ring.iter().find(|it| it.0 == node)?.1;
+        let sites = self
+            .ring
+            .iter()
+            .map(|it| it.1)
+            .sorted()
+            .dedup_with_count()
+            .collect_vec();
+        let (least, most) = sites.iter().map(|it| it.0).minmax().into_option()?;
+        let index = sites.iter().position(|it| it.1 == own_site)?;
+        (sites.len() % 2 == 0 && 4 * least >= 3 * most).then(|| sites[index ^ 1].1)
     }
 
     /// Lists the other nodes in the order in which `node` prefers them for its copies.

@@ -252,3 +252,20 @@ fn second_leader_in_a_row_that_answers_late_stays_for_a_minute() {
         assert_eq!((0..100).find(resigns), Some(expected_s));
     }
 }
+
+#[test]
+fn nodes_of_several_sites_are_ejected_only_if_they_are_very_late() {
+    for (delays_ms, expected) in [
+        ([900, 10], vec![0]),
+        ([900, 900], vec![]),
+        ([900, 3_000], vec![1]),
+    ] {
+        let mut nodes = Nodes::new(8, 4);
+        (0..8).for_each(|id| nodes.set_copy_delays(id, &[(id + 2) % 8], 10));
+        for sender in [6, 7] {
+            nodes.set_copy_delays(sender, &[0], delays_ms[0]);
+            nodes.set_copy_delays(sender, &[1], delays_ms[1]);
+        }
+        assert_eq!(nodes.list_ejected_ids(), expected);
+    }
+}

@@ -3,6 +3,8 @@
 //! Once a link, a CPU, a disk, the verifiers or the log is saturated, a further upload adds no throughput. It only lengthens the queue in which
 //! heartbeats, statuses, folds and syncs wait too. So the limit follows the measured queueing delay: it grows while that is
 //! low, and shrinks while it is high. What remains of a delay at the lowest limit has another cause, and no longer counts.
+//!
+//! Banks are spread evenly over the nodes, whose speeds differ. So a node with a standing queue refers banks to nodes without one.
 
 use std::{
     collections::BTreeMap,
@@ -10,7 +12,7 @@ use std::{
 };
 
 use crate::{
-    RoundSettings,
+    Principal, RoundSettings,
     timeouts::{SLOW_COPY_DELAY, compute_body_window},
 };
 
@@ -32,6 +34,8 @@ const MIN_LIMIT: usize = 2;
 const MAX_STATUSES_PER_SECOND: u32 = 500;
 /// From this share of the allowed delay on, the resource is saturated.
 const SATURATED_PRESSURE: f64 = 0.5;
+/// The uploads that one step refers to each idle node. That node must report a queue before it gets far more than it can take.
+const REFERRALS_PER_NODE: usize = 2;
 
 /// What a node has measured of itself.
 #[derive(Clone, Copy, Debug, Default)]
@@ -68,14 +72,20 @@ pub enum Bottleneck {
 /// The uploads from banks to one node, each with a key that grows with its arrival. Copies need no admission.
 pub struct Admission {
     limit: usize,
-    /// Each with the length of its body. The first part of the key is false if it resumes a body.
-    waiting: BTreeMap<(bool, u64), usize>,
+    /// The first part of the key is false if it resumes a body.
+    waiting: BTreeMap<(bool, u64), WaitingUpload>,
     /// Each with the time until which it counts toward the limit, and its weight.
     granted: BTreeMap<u64, (Instant, usize)>,
     /// The delays without a queue: the lowest since the node was last idle.
     baselines: [Duration; 5],
     /// The latest resource that was saturated, since the queue was last empty.
     bottleneck: Option<Bottleneck>,
+}
+
+struct WaitingUpload {
+    body_length: usize,
+    queued_at: Instant,
+    referral: Option<Principal>,
 }
 
 impl Default for Admission {
@@ -93,8 +103,13 @@ impl Default for Admission {
 impl Admission {
     /// Queues an upload. One that `resumes` a body precedes all new ones. Its grant counts for the default body window at most,
     /// so that no slow or silent bank keeps others waiting for longer.
-    pub fn add_upload(&mut self, key: u64, resumes: bool, body_length: usize) {
-        self.waiting.insert((!resumes, key), body_length);
+    pub fn add_upload(&mut self, key: u64, resumes: bool, body_length: usize, now: Instant) {
+        let upload = WaitingUpload {
+            body_length,
+            queued_at: now,
+            referral: None,
+        };
+        self.waiting.insert((!resumes, key), upload);
     }
 
     /// Removes an upload that has ended, with its copies.
@@ -113,7 +128,7 @@ impl Admission {
         self.granted.retain(|_, (expires_at, _)| now < *expires_at);
         let (mut keys, mut total_weight) = (Vec::new(), self.sum_weights());
         while total_weight < self.limit * LARGE_BODY_WEIGHT
-            && let Some(((_, key), body_length)) = self.waiting.pop_first()
+            && let Some(((_, key), WaitingUpload { body_length, .. })) = self.waiting.pop_first()
         {
             let body_window = compute_body_window(&RoundSettings::default(), body_length);
             let weight = if body_length > EAGER_BYTES {
@@ -136,6 +151,25 @@ impl Admission {
     /// Returns the number of uploads that wait.
     pub fn count_waiting(&self) -> usize {
         self.waiting.len()
+    }
+
+    /// Refers the last uploads of a standing queue to `idle_nodes`. Each keeps its position until its bank leaves.
+    /// A small body costs less than the handshake of a move.
+    pub fn refer_uploads(&mut self, idle_nodes: &[Principal], now: Instant) {
+        let first = self.waiting.range((true, 0)..).next();
+        if first.is_none_or(|it| now - it.1.queued_at < ADMISSION_INTERVAL * 2) {
+            return;
+        }
+        let uploads = self.waiting.range_mut((true, 0)..).map(|it| it.1).rev();
+        let uploads = uploads.filter(|it| it.referral.is_none() && it.body_length > EAGER_BYTES);
+        for (upload, node) in uploads.zip(idle_nodes.repeat(REFERRALS_PER_NODE)) {
+            upload.referral = Some(node);
+        }
+    }
+
+    /// Returns the node to which the waiting upload with `key` is referred.
+    pub fn find_referral(&self, key: u64) -> Option<Principal> {
+        self.waiting.get(&(true, key))?.referral
     }
 
     /// Returns the time until the next status of an upload that has waited for `duration`.

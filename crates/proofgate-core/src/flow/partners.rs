@@ -210,6 +210,14 @@ impl Partners {
         let needs_other_site = holders.len() + 2 >= context.copy_count
             && used_sites.iter().all(|&site| site == used_sites[0]);
         let ring = context.placement.list_successors(own);
+        let paired_site = context.placement.find_paired_site(own);
+        let is_paired = |node| {
+            let lag = self
+                .lags
+                .get(&node)
+                .filter(|it| now - it.1 < NODE_LOST_TIMEOUT);
+            get_site(&node) == paired_site && lag.is_none_or(|it| it.0 < SLOW_COPY_DELAY / 4)
+        };
         (ring.iter().chain(context.write_rates.keys()).copied())
             .filter(|&node| node != own && !(needs_other_site && shares_site(node)))
             .filter(|node| !tried.contains(node))
@@ -219,6 +227,7 @@ impl Partners {
                     shares_site(node),
                     self.has_failed(node, now),
                     shares_verifier(node),
+                    !is_paired(node),
                     count_copies(node),
                 )
             })

@@ -1,6 +1,6 @@
 //! Decides to which node a bank sends its body. It does no I/O.
 //!
-//! One call carries the bytes. While its [`Watchdog`] sees progress or a wait, no other node hears of the upload. Otherwise the
+//! One call carries the bytes. While its [`Watchdog`] sees progress or a wait without a referral, no other node hears of the upload. Otherwise the
 //! bank asks further nodes for their offsets, one by one, and moves to the one that has most. It also asks each node that is known
 //! to have more than the current one, so no outage, error or restart makes it start again at a node that merely answered first.
 
@@ -76,6 +76,8 @@ pub struct ResumableUpload {
     /// The moves away from slow paths, and the bytes that they have made the bank repeat.
     slow_path_count: u32,
     repeated_bytes: u64,
+    /// The node without a queue that the called node has named while it keeps the call waiting.
+    referral: Option<Principal>,
 }
 
 struct Target {
@@ -116,6 +118,7 @@ impl ResumableUpload {
             queried_at: None,
             slow_path_count: 0,
             repeated_bytes: 0,
+            referral: None,
         };
         (assigned.iter()).for_each(|&node| upload.add_target(node, false));
         if is_resumed && !upload.has_small_body() {
@@ -203,7 +206,8 @@ impl ResumableUpload {
         self.may_have_more(target)
             || target.failure.is_none()
                 && match health {
-                    CallHealth::Waiting | CallHealth::Progressing => false,
+                    CallHealth::Progressing => false,
+                    CallHealth::Waiting => self.referral == Some(target.node),
                     CallHealth::Stalled => true,
                     CallHealth::Blocked => !target.is_fallback,
                     CallHealth::Slow { misses_limit } => {
@@ -238,7 +242,7 @@ impl ResumableUpload {
             return None;
         };
         // A node that keeps the call waiting names no offset, and may be receiving the body from another process.
-        if health == CallHealth::Waiting {
+        if health == CallHealth::Waiting && self.referral != Some(self.targets[index].node) {
             return None;
         }
         // At the end of an outage of the bank's own link, any node may answer first, and the better ones follow.
@@ -279,7 +283,7 @@ impl ResumableUpload {
             self.slow_path_count,
             now,
         ));
-        (self.current, self.queried_at) = (index, None);
+        (self.current, self.queried_at, self.referral) = (index, None, None);
         self.targets[index].is_silent = false;
         let target = &mut self.targets[index];
         (target.query, target.failure, target.is_slow) = (None, None, false);
@@ -316,6 +320,7 @@ impl ResumableUpload {
         else {
             return;
         };
+        self.referral = None;
         self.targets[self.current].has_restarted |= has_mismatch;
         if !self.has_small_body() {
             self.targets[self.current].held_bytes = Some(received);
@@ -333,6 +338,12 @@ impl ResumableUpload {
             target.query = None;
             target.delay_retry(now);
         }
+    }
+
+    /// Records that the called node has referred the waiting upload to `node`. It moves once that answers.
+    pub fn record_referral(&mut self, node: Principal) {
+        self.add_target(node, false);
+        self.referral = Some(node);
     }
 
     /// Records that `node` has answered a query with `held_bytes`.

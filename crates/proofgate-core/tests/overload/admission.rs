@@ -6,7 +6,7 @@ use proofgate_core::flow::*;
 
 fn queue_uploads(upload_count: u64, body_length: usize) -> Admission {
     let mut admission = Admission::default();
-    (0..upload_count).for_each(|key| admission.add_upload(key, false, body_length));
+    (0..upload_count).for_each(|key| admission.add_upload(key, false, body_length, Instant::now()));
     admission
 }
 

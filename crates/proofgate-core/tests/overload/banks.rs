@@ -196,6 +196,7 @@ impl World {
             Status::InProgress(held_bytes, partners) => {
                 upload.record_status(held_bytes, &partners, Some(terms), instant)
             }
+            Status::Referred(node) => upload.record_referral(node),
             Status::Failed => {
                 bank.call = None;
                 upload.record_failure(node, UploadFailure::Unavailable, instant);

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use crate::{check_overload, create_overload, run_scenario, scenario::*};
+use crate::{
+    check_no_reaction, check_overload, create_overload, resources::Kind, run_scenario, scenario::*,
+};
 
 /// Each node takes a copy of two thirds of the bodies, and one ejection would put the coordinators in the ring.
 #[test]
@@ -47,5 +49,21 @@ fn slow_site_costs_at_most_two_seconds_more_than_a_lost_one_in_an_overload() {
     let limit_s = measure_turnaround(Fault::SiteLost) + 2.0;
     for share in [0.01, 0.1, 0.3] {
         assert!(measure_turnaround(Fault::SlowSite(LINK, share)) <= limit_s);
+    }
+}
+
+/// The burst needs every node, so the slower ones must get as much as they can do, and no more.
+#[test]
+fn overload_uses_the_capacity_of_a_slower_site() {
+    for (kinds, ingest_count) in [(&[Kind::Cpu][..], 4), (LINK, 8)] {
+        let report = run_scenario(&Scenario {
+            ingest_count,
+            bank_count: 120 * ingest_count,
+            fault: Some(Fault::SlowSite(kinds, 0.7)),
+            ..create_overload(kinds, 1.25)
+        });
+        check_no_reaction(&report);
+        let capacity = (3.0 + 0.7) / 4.0;
+        assert!(report.efficiency / capacity >= 0.9, "fast nodes are idle");
     }
 }

@@ -24,6 +24,7 @@ pub struct View {
     pub registry: Arc<NodeRegistry>,
     pub placement: Placement,
     pub write_rates: BTreeMap<Principal, u32>,
+    pub busy_nodes: Vec<Principal>,
     pub verifier_sites: VerifierSites,
     nodes: BTreeMap<Principal, Capabilities>,
     transfer_delay: Duration,
@@ -34,6 +35,7 @@ struct Heartbeat {
     copy_delays: Vec<(Principal, u32)>,
     coordinator_delays: Vec<(CoordinatorId, u32)>,
     write_rate: u32,
+    is_saturated: bool,
     is_disk_slow: bool,
     is_overloaded: bool,
     is_backlogged: bool,
@@ -89,6 +91,7 @@ impl View {
         Self {
             registry: registry.clone(),
             write_rates: available.into_iter().map(|it| (it, 0)).collect(),
+            busy_nodes: Vec::new(),
             verifier_sites: VerifierSites::new(&sites, &sites),
             placement,
             nodes,
@@ -198,6 +201,7 @@ impl World {
             copy_delays: state.partners.list_delays(instant),
             coordinator_delays: state.coordinator_delays.clone().into_iter().collect(),
             write_rate: state.write_rate as u32,
+            is_saturated: state.admission.get_backlog().is_some(),
             is_disk_slow: is_coordinator && disk >= SLOW_SYNC_DURATION,
             is_overloaded: is_coordinator && inbound + cpu + 2 * disk >= get_timeouts().slow_header,
             is_backlogged,
@@ -236,6 +240,8 @@ impl World {
         let mut view = View::new(&Vec::from_iter(observations), registry);
         for (node, rate) in &mut view.write_rates {
             *rate = leader.heartbeats[node].write_rate;
+            view.busy_nodes
+                .extend(leader.heartbeats[node].is_saturated.then_some(node));
         }
         view
     }

@@ -54,6 +54,7 @@ pub enum Sender {
 
 pub enum Status {
     InProgress(Option<HeldBytes>, Vec<Principal>),
+    Referred(Principal),
     Stored,
     Failed,
 }
@@ -169,8 +170,8 @@ impl World {
             return self.start_transfer(id);
         }
         let resumes = self.nodes[&node].bodies.contains_key(&bank);
-        let body_length = self.body_bytes as usize;
-        (self.get_node(node).admission).add_upload(id, resumes, body_length);
+        let (body_length, instant) = (self.body_bytes as usize, self.get_instant());
+        (self.get_node(node).admission).add_upload(id, resumes, body_length, instant);
         self.grant_uploads(node);
     }
 
@@ -229,7 +230,11 @@ impl World {
         };
         self.schedule(round_trip, move |world| {
             if world.transfers.values().any(|it| it.node == node) {
-                world.get_node(node).admission.adjust_limit(load);
+                let (instant, state) = (world.get_instant(), world.get_node(node));
+                let mut idle_nodes = state.view.placement.list_successors(node);
+                idle_nodes.retain(|it| !state.view.busy_nodes.contains(it));
+                state.admission.adjust_limit(load);
+                state.admission.refer_uploads(&idle_nodes, instant);
             }
             world.grant_uploads(node);
             let pause = ADMISSION_INTERVAL.saturating_sub(round_trip);
@@ -323,7 +328,11 @@ impl World {
                     let held_bytes = self.get_held_bytes(transfer.node, transfer.bank);
                     let held_bytes = transfer.is_granted.then_some(held_bytes);
                     let partners = transfer.list_open_copies().map(|it| it.partner).collect();
+                    let referral = self.nodes[&transfer.node].admission.find_referral(id);
                     self.send_status(id, Status::InProgress(held_bytes, partners));
+                    if let Some(node) = referral {
+                        self.send_status(id, Status::Referred(node));
+                    }
                     self.transfers.get_mut(&id).unwrap().status_at = self.now + STATUS_INTERVAL;
                 }
                 if self.transfers[&id].is_upload() && self.transfers[&id].is_granted {
@@ -389,6 +398,7 @@ impl World {
             Status::Failed => return transfer.copy_calls.record_failure(index),
             Status::InProgress(held_bytes, _) => held_bytes.map_or(0, |it| it.written),
             Status::Stored => u64::MAX,
+            Status::Referred(_) => unreachable!("copies need no admission"),
         };
         let (node, copy) = (
             self.nodes.get_mut(&transfer.node).unwrap(),

@@ -80,14 +80,17 @@ impl Ingest {
     /// Returns this node's share of the bodies of the rounds in progress, after the loss of a quarter of the nodes.
     fn estimate_body_bytes(&self, state: &ReceivedView) -> usize {
         let view = &state.view;
-        if self.node.principal.role != Role::Ingest && !self.takes_bodies() {
-            return 0;
-        }
         let dedicated = view
             .ingest
             .iter()
             .filter(|it| it.endpoint.principal.role == Role::Ingest);
-        let node_count = (dedicated.count()).max(view.placement.ring.len());
+        let dedicated_count = dedicated.count();
+        // A coordinator that stands in for slow nodes does so briefly, and has no CPU time to spare.
+        let stands_in = dedicated_count > view.get_copy_count() || !self.takes_bodies();
+        if self.node.principal.role != Role::Ingest && stands_in {
+            return 0;
+        }
+        let node_count = dedicated_count.max(view.placement.ring.len());
         let totals = state.rounds.iter().map(|(&task, round)| {
             // Only whole blocks are pooled.
             let length = Body::get_length(&round.context.parameters) / BLOCK_BYTES * BLOCK_BYTES;

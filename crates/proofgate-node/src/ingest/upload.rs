@@ -58,6 +58,7 @@ pub(super) async fn handle_upload(
         return Ok(UploadStatus::Queued {
             next_status_ms,
             needs_polls: true,
+            referral: None,
         });
     }
     let open = OpenUpload::register(&ingest, peer, upload, &chunks)?;
@@ -202,7 +203,11 @@ impl OpenUpload {
                 bodies.get_body_length(),
             );
             let statuses = chunks.get_interim_sender();
-            let mut grant = pin!(ingest.upload_queue.wait_for_grant(request, &statuses));
+            let mut grant = pin!(ingest.upload_queue.wait_for_grant(
+                request,
+                &statuses,
+                &ingest.leader_connection
+            ));
             if (&mut grant).now_or_never().is_none() {
                 self.is_queued.send_replace(true);
                 grant.await;

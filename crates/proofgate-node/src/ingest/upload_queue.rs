@@ -16,7 +16,7 @@ use tokio::{
 };
 
 use super::{Ingest, heartbeat_limit::MAX_ENTRY_COUNT};
-use crate::rpc::GetCommitteeChanges;
+use crate::{leader_connection::LeaderConnection, rpc::GetCommitteeChanges};
 
 #[derive(Default)]
 pub(super) struct UploadQueue {
@@ -37,19 +37,24 @@ impl UploadQueue {
         &self,
         (key, resumes, body_length): (u64, bool, usize),
         statuses: &InterimSender<Upload>,
+        leader_connection: &LeaderConnection,
     ) {
         let ((responder, mut grant), start) = (oneshot::channel(), Instant::now());
         self.update_state(|state| {
             state.responders.insert(key, responder);
-            state.admission.add_upload(key, resumes, body_length);
+            state
+                .admission
+                .add_upload(key, resumes, body_length, start.into());
         });
         let mut interval = Duration::ZERO;
         while grant.try_recv().is_err() && timeout(interval, &mut grant).await.is_err() {
+            let view = &leader_connection.get_state().view;
             let admission = &self.state.lock().admission;
             interval = admission.compute_status_interval(start.elapsed());
             statuses.send_response(&UploadStatus::Queued {
                 next_status_ms: interval.as_millis() as u32,
                 needs_polls: admission.count_waiting() > MAX_ENTRY_COUNT / 2,
+                referral: (admission.find_referral(key)).and_then(|it| view.find_endpoint(it)),
             });
         }
     }
@@ -92,10 +97,14 @@ impl Ingest {
                 let start = Instant::now();
                 let load = self.measure_load().await;
                 // Without a leader nothing completes and nothing queues, so the limit would grow to admit every bank at once.
-                let has_leader = self.leader_connection.get_state().is_fresh();
+                let received = self.leader_connection.get_state();
+                let mut idle_nodes = received.view.placement.list_successors(self.node.principal);
+                idle_nodes
+                    .retain(|&it| received.view.find_ingest(it).is_some_and(|it| !it.is_busy));
                 queue.update_state(|state| {
-                    if has_leader {
-                        state.admission.adjust_limit(load)
+                    if received.is_fresh() {
+                        state.admission.adjust_limit(load);
+                        (state.admission).refer_uploads(&idle_nodes, Instant::now().into());
                     }
                 });
                 let backlog = queue.state.lock().admission.get_backlog();

@@ -11,6 +11,8 @@ enum Response {
     Normal,
     /// It answers queries, and keeps calls waiting.
     Wait,
+    /// The same, with a referral to the node with this index.
+    Refer(usize),
     /// It answers queries, and no call.
     Stuck,
     Silent,
@@ -92,8 +94,11 @@ fn run_upload(is_resumed: bool, script: impl Fn(u64, &mut [Node; 6])) -> Trace {
                 Response::Defer => upload.record_wait(principal, STALL_TIMEOUT, now),
                 _ if !is_callee => upload.record_offset(principal, node.held_bytes, now),
                 Response::Stuck => {}
-                Response::Wait if now < status_at => {}
-                Response::Wait => {
+                Response::Wait | Response::Refer(_) if now < status_at => {}
+                Response::Wait | Response::Refer(_) => {
+                    if let Response::Refer(index) = node.response {
+                        upload.record_referral(principals[index]);
+                    }
                     upload.record_wait(principal, MAX_STATUS_INTERVAL, now);
                     status_at = now + MAX_STATUS_INTERVAL;
                 }
@@ -292,6 +297,29 @@ fn errors_end_the_upload_without_a_fallback() {
         assert_eq!(
             (&trace.list_callees()[..], trace.queries.len()),
             (expected, 0)
+        );
+    }
+}
+
+#[test]
+fn referred_upload_keeps_its_position_until_the_other_node_answers() {
+    let failure = Response::Error(UploadFailure::Unavailable);
+    for (response, expected) in [
+        (Response::Normal, vec![0, 3]),
+        (Response::Silent, vec![0]),
+        (failure, vec![0]),
+    ] {
+        let trace = run_upload(false, |time_ms, nodes| {
+            nodes[0].response = if time_ms < 9_000 {
+                Response::Refer(3)
+            } else {
+                Response::Normal
+            };
+            nodes[3].response = response;
+        });
+        assert_eq!(
+            (trace.list_callees(), trace.sent_bytes),
+            (expected, BODY_BYTES)
         );
     }
 }
