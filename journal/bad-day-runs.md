@@ -64,3 +64,38 @@ What to try, in order:
 
 Do the four fixes of [pipelined-folds.md](pipelined-folds.md#the-real-round) bring the receipts to 4 s, and if not, what do the folds wait for? Is the delivery limited by the service or by the simulated banks?
 One machine has neither the tunnels' cost nor a machine that a coordinator and an ingest node saturate together. The cluster is the same.
+
+These hosts were busy: three of the six surviving machines lost 1 to 2 of their 4 cores to other tenants. That made the run an unplanned test of slow nodes, which the service failed. The build is `9bc118fd`.
+
+| Condition | Receipt p99, s | Turnaround, s |
+|---|--:|--:|
+| No site lost; the logs of two coordinators were not kept | Not recorded | 5.5 |
+| The leader's site is lost | 23.0 | **19.0** |
+| The next round | 30.5 | **28.9** |
+
+Every honest bank was in, and no cheater. Receipts no longer waited for folds, but for their admission:
+
+- The detector ejected a slower node. The ring changed, so nodes tested new paths during the burst, and compared the results with tests from before it. All six nodes were ejected at some time, up to three at once, which put the coordinators into the ring.
+  Each of those then mapped 5.6 GB for bodies.
+- Up to 321 banks waited at one node while others had no queue.
+- Copies went to any site, so a fold had six pairs of sites, and moved about 200 MB. That was a fifth of all traffic, and a fold took 0.55 s on idle machines.
+
+[unequal-nodes.md](unequal-nodes.md) has the fixes. The delivery was limited by the machines with two nodes, which served two shares.
+
+## The third question
+
+Do referrals, paired sites and the limit on ejections hold the throughput on machines of unequal speed? Which step of a fold takes its 0.5 to 1.4 s, and does a lower CPU priority for uploads shorten it?
+
+The build is `e4a2516b` with those fixes, without LTO across crates, and with a trace of each fold. The banks' machines delayed what they sent by the whole round trip. These hosts were quieter, with 0 to 1.3 cores lost, so
+**the table does not isolate the fixes**.
+
+| Condition | Receipt p99, s | Published, s | Turnaround, s | A fold in the burst, s | Service CPU per update, ms |
+|---|--:|--:|--:|--:|--:|
+| No site lost; two coordinators' logs were not kept | Under 3.9 | 2.3 | 3.6 | 0.11-0.25 | |
+| The leader's site is lost | 4.5 | 2.4 | **3.7** | 0.2-0.6 | 153, with the mapping of memory |
+| The next round | 4.5 | 2.4 | **4.6** | 0.3-0.9 | 127 |
+
+No body went to a coordinator, and no alarm was raised. With two pairs of sites, a fold is two round trips and the transfer. With three sites it needs all three coordinators and three pairs, and its calls take 0.09 s at the median and 0.22 s at the 90th percentile;
+adding the bodies takes under 0.03 s of that. So the folds wait for the tunnels and for stolen cores, and a lower priority for uploads was not tried.
+
+Two runs were lost to the script, which also killed the next leader, since the round's clock stops without one.

@@ -1,0 +1,37 @@
+# Nodes of unequal speed
+
+## Problem
+
+On [machines that lost up to half of their cores](bad-day-runs.md#the-second-question), the real round took 19 and 29 s. Placement had two states for a node: a full share, or none. A node at half speed suits neither.
+
+## Options
+
+The figures are turnarounds in the overload simulation, in seconds. The burst is 1.25 times what healthy nodes can take, and one of four sites has the given share of the resource. The simulation is deterministic but chaotic:
+an unrelated change of a tie moves a cell by up to 3 s.
+
+| Design | CPU, 4 nodes: 0.5, 0.7 | CPU, 8 nodes: 0.1, 0.5, 0.7 | Links, 8 nodes: 0.3, 0.5, 0.7 |
+|---|---|---|---|
+| Before | 18.1, 12.1 | 20.4, 21.1, 16.6 | 16.9, 17.4, 13.2 |
+| **Referrals** | 15.6, 10.0 | 20.5, 23.9, 12.7 | 16.8, 16.3, 9.9 |
+| And no ejection for a delay below the others' queueing time | 12.5, 10.0 | 40.0, 23.9, 12.7 | 19.9, 16.8, 9.9 |
+| Instead, none while the node has half the usual rate and another site has a queue | 16.2, 10.0 | 20.5, 23.9, 12.7 | 16.8, 16.3, 9.9 |
+| That, and copies that avoid lagging partners | 18.4, 9.7 | -, 17.7, 19.4 | 18.3, 14.4, 10.4 |
+
+- **Referrals** are work stealing: a node with a standing queue names one without. The bank asks that node before it leaves, so a wrong or hostile referral costs nothing. Weights in the placement were rejected, since banks
+  learn their nodes a minute before the burst.
+- Keeping a very slow node is worse than ejecting it, however long the queues are, because every fold waits for it. That was a wrong guess.
+- The last two rows gained nothing beyond the noise, and were dropped. A node at half speed still gets a nearly full share of the copies, and then brings no gain over a dead one.
+
+## Paired sites
+
+A fold moves one sum to each coordinator for each pair of sites with common bodies. Copies now prefer one other site, so four sites have two pairs instead of six. With three sites nothing changes.
+On the machines a fold then took 0.11 s instead of 0.55 s before the burst, on quieter hosts.
+
+A site that sends one sum for all its pairs cannot be checked by hashes. A linear fingerprint could check it, but a site that is both a sender and a checker knows the key.
+
+## Cascades of ejections
+
+The pairs made a simulated case fail that had passed by luck, and it showed the cascade of the machines: an ejection changes the ring, nodes test the new paths at once, the tests slow each other, and each is scaled up to a body.
+The round took 25.4 s instead of 1.6 s.
+
+Slowness at several sites is more likely a common load. So a node then counts as slow only from 2 s on, which is what the promise allows a slow node to cost.
