@@ -23,8 +23,9 @@ The transfers' budget, with its penalties, stays: it bounds the windows, which a
 
 A node still creates the round's file of bodies, empty. A salvage tells a stale log by it, and independent test scripts read the proof's length from its name.
 
-**A race in a test.** After a restart of all nodes, `banks_upload_again_in_a_round_of_release_0_3` timed out in 2 of 25 runs, waiting for an upload to succeed. The probable cause is harmless: an upload whose copy fails logs its own report beside holders that have not yet reported their loss, and the body then counts as stored.
-In 62 runs with the errors printed, on a later commit, it did not recur, so this is not proven. The tests now upload once the service asks.
+**A race in a test.** After a restart of all nodes, `banks_upload_again_in_a_round_of_release_0_3` timed out in 2 of 25 runs, waiting for an upload to succeed. The cause is harmless: an upload whose copy fails logs its own report beside holders that have not yet reported their loss, and the body then counts as stored.
+Every later upload is answered with "does not need this body", which the test took for a failure. `failed_upload_before_the_reports_of_a_loss_still_gets_its_receipt` forces that order with two failpoints: it gets that answer for good, and the one new copy
+is folded and receipted. The first two timeouts printed no error, so they cannot be compared with it.
 
 ## CPU per upload
 

@@ -271,8 +271,25 @@ No failpoint that the fault tests arm by a literal name has disappeared from the
 **Not read:** new tests in new files, `bank_networks.rs`, the scenario tests (so also `f8384b08`'s replacement of edit 3), other unit tests, the data plane's and the Python tests, the tests added by `80566c2d` in `scenarios/`, and the signer's `extend`, on which the fix for restarts relies.
 Unchanged fault tests were checked only for their failpoints' names and, in part, their use of body files.
 
-None of the fixes in the table has been made yet. Outside that reading, the author of `slow_link_of_the_bank_repeats_little_*` raised its limit from a third to half of the body after it had failed.
+Outside that reading, the author of `slow_link_of_the_bank_repeats_little_*` raised its limit from a third to half of the body after it had failed.
 
 The guard in `follow_log` first stood before the loading of the logged fold. `forked_log_gets_no_second_set_receipted_or_unmasked` then stalled without its alarm, and the guard was moved; the test is unchanged.
 
 The scripts that reproduce earlier bugs through raw gRPC were run as copies that send the header `proofgate-protocol`. In the copy of `slow_uploads_hold_memory`, a reservation has two blocks instead of three.
+
+## Made strict again
+
+A model that had written none of those changes made these edits. They have had no independent check.
+
+| Test | Edit |
+|---|---|
+| The three of `lost_bodies` | They upload at once again. "Does not need this body" ends the retries only if the log has a new holder, since a node that has not yet heard of the restart says so too. A fourth test forces [the cause of the timeouts](bodies-in-memory.md), and its bank gets a receipt |
+| `unknown_keys`, `growth`, `false_backlogs`, the test of `retention` | As the table proposes |
+| `folds` | `coordinator_names_a_holder_whose_read_hangs_and_keeps_12_jobs` checks `late_nodes`, and that the 13th job, and no earlier one, cancels the first |
+| `deployment` | After its restore, it loses the authority too, and restores again with new certificates for everyone |
+| `overload` | Unchanged. The docs give the figures of real processes beside those of the simulation, and list the overload of small bodies as open |
+| `slow_link_of_the_bank_repeats_little_*` | A third again. The product's budget of repeated bytes is now a third too |
+| `operations/support/load.rs` | The deadline is real again. Round time stands still only in a 250 ms interval in which a thread waited for a CPU for a quarter of it, or for a disk, and a bank lacks its receipt. The limit of 10 s of idleness stays for those intervals |
+| The forged decay | Unchanged: `forged_levels_of_one_bank_in_twenty_*` already has its limit of 0.1 again |
+
+`compact_step.rs` now orders the block code through the library, since `operator configure` refuses it. Its assertions are the same.

@@ -143,7 +143,7 @@ mod tests {
         for seed in 0..500 {
             let mut rng = StdRng::seed_from_u64(seed);
             let (mut retention, mut log) = (FoldRetention::new(Vec::new()), vec![None::<Fold>]);
-            let mut applied_index = 0;
+            let (mut applied_index, mut process_count) = (0, 1);
             for step in 0..100_u32 {
                 let logged = *log.last().unwrap();
                 match rng.random_range(0..10) {
@@ -151,6 +151,7 @@ mod tests {
                         applied_index = rng.random_range(0..=applied_index);
                         retention.stored.shuffle(&mut rng);
                         retention = FoldRetention::new(retention.stored);
+                        process_count += 1;
                     }
                     1 => applied_index = rng.random_range(applied_index..log.len()),
                     2 => drop(retention.take_superseded(1, log[applied_index])),
@@ -181,7 +182,8 @@ mod tests {
                 // The base, the applied fold and the new one are kept too.
                 let is_new = |it: &&StoredFold| !retention.inherited.contains(&it.fold.masked_sum);
                 assert!(
-                    retention.stored.iter().filter(is_new).count() <= KEPT_UNLOGGED_COUNT + 3,
+                    retention.stored.iter().filter(is_new).count() <= KEPT_UNLOGGED_COUNT + 3
+                        && retention.stored.len() <= process_count * (KEPT_UNLOGGED_COUNT + 3),
                     "seed {seed}"
                 );
             }

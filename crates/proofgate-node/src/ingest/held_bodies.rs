@@ -8,7 +8,7 @@ use proofgate_core::{RoundId, SubmissionId};
 use proofgate_transport::{Peer, Status};
 
 use super::Ingest;
-use crate::{node::to_retry, rpc::ListHeldBodies};
+use crate::{failpoint, node::to_retry, rpc::ListHeldBodies};
 
 pub(super) async fn handle_list(
     ingest: Arc<Ingest>,
@@ -45,6 +45,7 @@ impl Ingest {
     }
 
     async fn compare_held_bodies(&self, round: RoundId) -> Result<(), Status> {
+        failpoint::wait_while_armed("compare_held_bodies").await;
         let bodies = self.open_round(round).await?;
         let held = (self.leader_connection)
             .call_leader(ListHeldBodies(round), self.get_leader_change_timeout());

@@ -153,8 +153,9 @@ async fn only_the_leader_requests_a_fold_and_only_of_the_banks_of_the_round() {
     // A plan that passes the checks fails for its bodies, which no node holds.
     for (sender_index, body_count, expected) in [
         (1, 10, "is not the leader"),
-        (0, 11, "Failed(NoMajority)"),
         (0, 10, "Failed(Holder("),
+        // The follower has now applied the round, so only the count can cause this.
+        (0, 11, "Failed(NoMajority)"),
     ] {
         wait_until(expected, async || {
             let coordinators = cluster.list_leader_first().await;

@@ -1,7 +1,8 @@
 //! Ingest nodes and whole sites are lost, before and after their bodies are folded into the durable sum.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use proofgate_client::SendOptions;
 use proofgate_core::{
     AbortReason, BankId, Principal, Role,
@@ -330,7 +331,36 @@ async fn folds_that_no_majority_stores_do_not_accumulate() {
 }
 
 #[tokio::test]
-async fn coordinator_names_a_holder_whose_read_hangs_and_the_fold_is_replaced() {
+async fn coordinator_names_a_holder_whose_read_hangs_and_keeps_12_jobs() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let round = cluster.open_round().await;
+    let (honest, nodes) = (round.prove_honest(), cluster.list_leader_first().await);
+    let (holder, target, bodies) = (nodes[1], nodes[2], [&honest[0]]);
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    cluster.arm_failpoint(holder, "sum_read", "hang");
+    round.store_body_at(&honest[0], holder).await;
+    cluster.wait_until_caught_up(target).await;
+    let call = (target, [holder, target]);
+    let request = |hedge_delay| request_fold((&cluster, &round), call, &bodies, hedge_delay);
+    let request_running = async |job_count| {
+        let is_hung = async || cluster.has_fired(holder, "sum_read");
+        wait_until("a hung read", is_hung).await;
+        let replies = join_all((0..job_count).map(|_| request(Duration::from_secs(2)))).await;
+        let is_named = |it: &_| matches!(it, FoldReply::Running { late_nodes } if late_nodes.contains(&holder));
+        assert!(replies.iter().all(is_named), "{replies:?}");
+    };
+    let mut first = pin!(request(Duration::MAX));
+    tokio::select! {
+        reply = &mut first => panic!("the first of 12 jobs has ended with {reply:?}"),
+        () = request_running(11) => {}
+    }
+    request_running(1).await;
+    let reply = run_with_timeout("the end of the first job", first).await;
+    assert_eq!(reply, FoldReply::Failed(FoldError::NoMajority));
+}
+
+#[tokio::test]
+async fn fold_is_replaced_if_a_read_of_its_holder_hangs() {
     let cluster = Cluster::start(Setup::new(3, 0)).await;
     let round = cluster.open_round().await;
     let (honest, nodes) = (round.prove_honest(), cluster.list_leader_first().await);

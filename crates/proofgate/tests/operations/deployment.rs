@@ -1,6 +1,11 @@
 //! Runs the operator guide's own commands with the samples in `deploy/`, one directory per machine.
 
-use std::{collections::BTreeMap, fs, net::SocketAddr, path::Path};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    net::SocketAddr,
+    path::Path,
+};
 
 use proofgate_core::{Principal, Role, RoundSettings};
 use proofgate_node::NodeConfig;
@@ -129,11 +134,11 @@ impl Deployment {
         monitor_addresses
     }
 
-    /// Step 2, for the nodes. Only requests and certificates pass between the machines.
-    fn issue_certificates(&self) {
+    /// Step 2, for the machines with `names`. Only requests and certificates pass between the machines.
+    fn issue_certificates(&self, names: &[&str]) {
         let authority = self.get_machine("authority");
-        authority.run_script("rm -r requests");
-        let names = || NODES.into_iter();
+        authority.run_script("rm -rf requests");
+        let names = || names.iter().copied();
         for name in names() {
             let role = parse_principal(name).role.as_str();
             run_guide_block(&self.get_machine(name), "request-certificate");
@@ -141,7 +146,7 @@ impl Deployment {
                 "mkdir -p requests/{role}; cp ../{name}/{name}.csr requests/{role}"
             ));
         }
-        for role in [Role::Coordinator, Role::Ingest, Role::Verifier] {
+        for role in BTreeSet::from_iter(names().map(|name| parse_principal(name).role)) {
             run_guide_block(
                 &authority.with_variable("ROLE", role.as_str()),
                 "sign-requests",
@@ -250,6 +255,30 @@ impl Deployment {
         run_guide_block(&admin, approval)
     }
 
+    /// Kills every node, and deletes the machines with `names`.
+    async fn lose_machines(&mut self, names: &[&str]) {
+        for process in self.processes.values_mut() {
+            process.kill().await.unwrap();
+        }
+        for name in names {
+            fs::remove_dir_all(self.get_machine(name).directory).unwrap();
+        }
+    }
+
+    /// Restores the export of operator 1 in a new cluster, with new certificates for the machines with `names`.
+    async fn restore_export(&mut self, names: &[&str]) {
+        self.issue_certificates(names);
+        let monitor_addresses = self.assemble_consortium();
+        self.start_nodes(monitor_addresses).await;
+        let export = (self.get_machine("operator-1")).read_json("cat export/certificates.json");
+        let model = &export["certificates"][0]["statement"]["state"]["model"];
+        self.get_machine("operator-3").run_script("rm -rf export");
+        assert_contains(
+            &self.approve_block("restore", "approve-restore", "export"),
+            model["hash"].as_str().unwrap(),
+        );
+    }
+
     async fn wait_for_round(&self, is_ended: bool) {
         let (bank, field) = (
             self.get_machine("bank-1"),
@@ -339,32 +368,23 @@ async fn the_guide_deploys_a_cluster_and_recovers_it_after_the_loss_of_its_disks
         );
     }
 
-    for process in deployment.processes.values_mut() {
-        process.kill().await.unwrap();
-    }
-    for name in NODES {
-        fs::rename(
-            deployment.get_machine(name).directory,
-            deployment.root.path().join(format!("lost-{name}")),
-        )
-        .unwrap();
-    }
+    deployment.lose_machines(&NODES).await;
     run_guide_block(&operator, "export-archive");
-    deployment.issue_certificates();
-    let monitor_addresses = deployment.assemble_consortium();
-    deployment.start_nodes(monitor_addresses).await;
-    let certificate =
-        operator.read_json("cat export/certificates.json")["certificates"][0]["statement"].take();
-    assert_contains(
-        &deployment.approve_block("restore", "approve-restore", "export"),
-        certificate["state"]["model"]["hash"].as_str().unwrap(),
-    );
+    deployment.restore_export(&NODES).await;
     // The velocity is 0.5 * 4 + 4 steps only if the optimizer state was restored.
     assert_eq!(deployment.run_first_round().await, [10.0 * STEP; DIMENSION]);
     operator.expect_error(
         "proofgate operator export --output export",
         "to another directory",
     );
+
+    // With the authority, every machine needs a new certificate.
+    operator.run_script("rm -r export");
+    run_guide_block(&operator, "export");
+    (deployment.lose_machines(&[&NODES[..], &["authority"]].concat())).await;
+    run_guide_block(&deployment.get_machine("authority"), "create-authority");
+    (deployment.restore_export(&[&NODES[..], &BANKS, &ADMINS].concat())).await;
+    assert_eq!(deployment.run_first_round().await, [17.0 * STEP; DIMENSION]);
 }
 
 #[test]

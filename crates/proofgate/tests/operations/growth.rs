@@ -98,9 +98,7 @@ async fn audits_exports_and_a_rejoin_work_after_many_rounds() {
     bank.get_session().get_round().await.unwrap();
     session.get_round().await.unwrap();
     // Until the warm-up of three publications has ended, a bundle needs every certificate.
-    run_round(0.2).await;
-    run_round(0.3).await;
-    for value in [0.4, 0.5] {
+    for value in [0.2, 0.3, 0.4, 0.5] {
         run_round(value).await;
         run_timed("proofgate operator export --output export");
     }

@@ -9,7 +9,7 @@ use proofgate_core::{
 };
 use proofgate_node::rpc::Heartbeat;
 use proofgate_proto::{
-    bank::{AwaitCertificate, GetRound, Progress, SignRefusal, Submit},
+    bank::{AwaitCertificate, GetRound, ListTasks, Progress, SignRefusal, Submit},
     blob::ReadBlob,
     operator::{AddProposal, LimitSeals, ListProposals, ReadTranscript},
 };
@@ -279,6 +279,14 @@ async fn unpinned_keys_read_no_state_and_hold_no_seal() {
     assert_eq!(added.await.unwrap_err().code(), Code::PermissionDenied);
     let listed = operator.call(&endpoints[0], ListProposals, TIMEOUT);
     assert_eq!(listed.await.unwrap_err().code(), Code::PermissionDenied);
+    let [(_, stranger), (_, second_key)] =
+        ["bank-99", "bank-1"].map(|name| load_unknown_identity(&cluster, name));
+    for client in [&operator, &stranger, &second_key] {
+        for name in [None, Some("default".into())] {
+            let listed = client.call(&endpoints[0], ListTasks { name }, TIMEOUT);
+            assert_eq!(listed.await.unwrap_err().code(), Code::PermissionDenied);
+        }
+    }
     wait_until("the leader answers a heartbeat", async || {
         let leader = get_endpoint(&cluster, cluster.wait_for_leader().await.unwrap());
         let response = node.call(&leader, Heartbeat::default(), TIMEOUT).await;

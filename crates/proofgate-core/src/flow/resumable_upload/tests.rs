@@ -275,7 +275,7 @@ fn slow_link_of_the_bank_repeats_little_and_never_moves_to_a_coordinator() {
         assert!(trace.calls.len() <= 4 && trace.list_callees().iter().all(|&it| it < 4));
         // The upload limit needs 125,000 bytes per second. A bank below that has little to lose.
         let max_bytes = if rate < 125_000 {
-            BODY_BYTES as usize / 2
+            BODY_BYTES as usize / 3
         } else {
             BLOCK_BYTES
         };

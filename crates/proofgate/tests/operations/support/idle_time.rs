@@ -1,6 +1,7 @@
-//! Measures the time in which a cluster only waits. A lack of CPU time or a slow disk does not add to it.
+//! Separates the time in which a cluster only waits from that in which it lacks CPU time or has a slow disk.
 
 use std::{
+    collections::HashMap,
     fs,
     path::{Path, PathBuf},
     time::Duration,
@@ -23,13 +24,38 @@ pub async fn wait_for_idle_time(cluster_path: &Path, duration: Duration) {
     }
 }
 
+/// Sleeps for one interval, and returns whether the machine has delayed this process or a descendant in it: a thread
+/// waited for a CPU for a quarter of the interval, or waits for a disk.
+pub async fn detect_machine_delay() -> bool {
+    let read_delays = || {
+        HashMap::<_, _>::from_iter(list_all_threads("self").into_iter().filter_map(|thread| {
+            let text = read_text(thread.join("schedstat"));
+            Some((
+                thread,
+                Duration::from_nanos(text.split(' ').nth(1)?.parse().ok()?),
+            ))
+        }))
+    };
+    let earlier = read_delays();
+    tokio::time::sleep(SAMPLE_INTERVAL).await;
+    read_delays().iter().any(|(thread, &delay)| {
+        delay > earlier.get(thread).copied().unwrap_or_default() + SAMPLE_INTERVAL / 4
+            || has_state(thread, &['D'])
+    })
+}
+
 /// Returns whether a thread of `pid` or of a descendant is runnable, or waits for a disk.
 fn is_busy(pid: &str) -> bool {
-    let is_thread_busy = |thread: PathBuf| {
-        (read_text(thread.join("stat")).rsplit_once(") "))
-            .is_some_and(|(_, fields)| fields.starts_with(['R', 'D']))
-    };
-    list_threads(pid).any(is_thread_busy) || list_children(pid).iter().any(|pid| is_busy(pid))
+    (list_all_threads(pid).iter()).any(|thread| has_state(thread, &['R', 'D']))
+}
+
+fn has_state(thread: &Path, states: &[char]) -> bool {
+    (read_text(thread.join("stat")).rsplit_once(") ")).is_some_and(|(_, it)| it.starts_with(states))
+}
+
+fn list_all_threads(pid: &str) -> Vec<PathBuf> {
+    let children = list_children(pid).into_iter();
+    (list_threads(pid).chain(children.flat_map(|it| list_all_threads(&it)))).collect()
 }
 
 fn list_children(pid: &str) -> Vec<String> {

@@ -1,18 +1,14 @@
 //! Banks that take part in every round while a test changes the cluster.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{path::Path, time::Duration};
 
 use proofgate_client::{Bank, Round};
-use tokio::{
-    sync::{Barrier, watch},
-    task::JoinSet,
-    time::timeout,
-};
+use tokio::{sync::watch, task::JoinSet, time::timeout};
 
 use super::{
     DIMENSION, STEP, TIMEOUT,
     cluster::{BANK_COUNT, RoundClock, TestCluster},
-    idle_time::wait_for_idle_time,
+    idle_time::{detect_machine_delay, wait_for_idle_time},
 };
 
 /// The duration of a round of `create_settings`, with its longest extension.
@@ -26,38 +22,40 @@ pub struct Load {
 
 impl Load {
     /// Starts rounds without limit. The load fails unless each holds the update of every bank, once.
-    /// A round's time stands still until every bank has its receipt, for which the nodes may idle for [`MAX_STALL`].
+    /// The deadline is real, except that round time stands still while the machine delays the test and a bank lacks its
+    /// receipt. Even then the nodes may idle for only [`MAX_STALL`].
     pub async fn start(cluster: &TestCluster) -> Self {
         cluster.hold_clock();
         Self::start_banks(cluster, Some(cluster.get_clock())).await
     }
 
-    /// Like [`Self::start`], but every bank must meet the real deadline.
+    /// Like [`Self::start`], but round time never stands still.
     pub async fn start_in_real_time(cluster: &TestCluster) -> Self {
         Self::start_banks(cluster, None).await
     }
 
     async fn start_banks(cluster: &TestCluster, clock: Option<RoundClock>) -> Self {
-        let receipts = Arc::new(Barrier::new(BANK_COUNT as usize));
+        let waiting_count = watch::Sender::new(0);
         let (mut banks, (sender, ended_round)) = (JoinSet::new(), watch::channel(0));
         let joined_round = watch::Sender::new(0);
+        let has_clock = clock.is_some();
+        if let Some(clock) = clock {
+            banks.spawn(excuse_machine_delays(clock, waiting_count.subscribe()));
+        }
         for bank in cluster.open_banks() {
             let joined_round = joined_round.clone();
             let cluster_path = cluster.get_directory().get_path().to_owned();
-            let (sender, clock, receipts) = (sender.clone(), clock.clone(), receipts.clone());
+            let (sender, waiting_count) = (sender.clone(), waiting_count.clone());
             banks.spawn(async move {
                 for round in 1u64.. {
+                    waiting_count.send_modify(|count| *count += 1);
                     let submitted = tokio::select! {
                         submitted = join_and_submit(&bank, &joined_round) => submitted,
-                        () = wait_for_stall(&cluster_path, &joined_round, round), if clock.is_some() => {
+                        () = wait_for_stall(&cluster_path, &joined_round, round), if has_clock => {
                             panic!("no receipt in round {round}, although the nodes were idle for {MAX_STALL:?}")
                         }
                     };
-                    if let Some(clock) = &clock
-                        && receipts.wait().await.is_leader()
-                    {
-                        clock.release_time();
-                    }
+                    waiting_count.send_modify(|count| *count -= 1);
                     let ended = bank.await_round_end(&submitted).await.unwrap();
                     let mean = (BANK_COUNT + 1) as f32 / 2.0 * STEP;
                     assert_eq!(
@@ -69,12 +67,7 @@ impl Load {
                         [round as f32 * mean; DIMENSION],
                         "round {round}"
                     );
-                    sender.send_modify(|latest| {
-                        if let Some(clock) = clock.as_ref().filter(|_| round > *latest) {
-                            clock.hold_time();
-                        }
-                        *latest = round.max(*latest);
-                    });
+                    sender.send_modify(|latest| *latest = round.max(*latest));
                 }
             });
         }
@@ -101,6 +94,19 @@ impl Load {
             result = timeout(TIMEOUT, self.ended_round.wait_for(|&round| round >= last_round)) => {
                 assert!(matches!(result, Ok(Ok(_))), "round {last_round} did not end");
             }
+        }
+    }
+}
+
+/// Holds `clock`, which is held at first, while the machine delays the test and `waiting_count` banks lack a receipt.
+async fn excuse_machine_delays(clock: RoundClock, waiting_count: watch::Receiver<u32>) {
+    let mut is_held = true;
+    loop {
+        let is_delayed = detect_machine_delay().await && *waiting_count.borrow() > 0;
+        match (std::mem::replace(&mut is_held, is_delayed), is_delayed) {
+            (false, true) => clock.hold_time(),
+            (true, false) => clock.release_time(),
+            _ => {}
         }
     }
 }
