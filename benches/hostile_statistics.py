@@ -7,6 +7,9 @@ Running statistics do not affect training, so one run of plain FedAvg gives each
 under any rule. The attacker knows the others' codes and the test rows, and forges its codes within
 the proven bounds. A cell is the largest loss of ROC-AUC against the plain mean of the honest banks,
 in any round but the first, for the layer momenta 0.1 and 0.01.
+
+With `--weights`, one attacker of 20 sends true statistics instead, and weights within the default
+L2 bound. It is compared with the same training in which that bank is honest.
 """
 
 import argparse
@@ -54,7 +57,7 @@ def create_network(width: int) -> nn.Sequential:
     )
 
 
-def train_rounds(path: Path, case: str, seed: int):
+def train_rounds(path: Path, case: str, seed: int, attack=None):
     """Return the test rows, and per round the network and what each bank adds to its statistics."""
     rng = np.random.default_rng(seed)
     torch.manual_seed(seed)
@@ -64,6 +67,8 @@ def train_rounds(path: Path, case: str, seed: int):
     parameters, rounds = list(network.parameters()), []
     weights = nn.utils.parameters_to_vector(parameters).detach()
     factors = np.array([rate * (1 - rate) ** np.arange(BATCH_COUNT)[::-1] for rate in MOMENTA])
+    test_rows = slice(TRAINING_ROW_COUNT, TRAINING_ROW_COUNT + 3_000)
+    scorer = attack and Scorer(features[test_rows], labels[test_rows])
     for _ in range(ROUND_COUNT):
         trained, additions = [], []
         for bank in range(BANK_COUNT):
@@ -79,9 +84,11 @@ def train_rounds(path: Path, case: str, seed: int):
                 batches.append(torch.cat(moments).numpy())
             additions.append(np.tensordot(factors, batches, 1))
             trained.append(nn.utils.parameters_to_vector(parameters).detach())
-        weights = torch.stack(trained).mean(0)
-        rounds.append((weights, np.stack(additions, 1)))
-    test_rows = slice(TRAINING_ROW_COUNT, TRAINING_ROW_COUNT + 3_000)
+        trained, additions = torch.stack(trained), np.stack(additions, 1)
+        weights = (
+            attack.take_step(scorer, weights, trained, additions) if attack else trained.mean(0)
+        )
+        rounds.append((weights, additions))
     return features[test_rows], labels[test_rows], rounds
 
 
@@ -112,15 +119,49 @@ class Scorer:
         ]
         return float(sum(ranks).double().mean() / 2 / len(negatives))
 
+    def compute_smooth_auc(self, statistics: torch.Tensor) -> torch.Tensor:
+        logits = compute_logits(self.network, statistics, self.features[:1_000])
+        logits, is_positive = logits / (logits.std() + 1e-9), self.is_positive[:1_000]
+        differences = logits[is_positive, None] - logits[~is_positive][:200]
+        return torch.sigmoid(3 * differences).mean()
+
     def compute_descent(self, statistics: np.ndarray) -> np.ndarray:
         """Return the direction in which a smoothed ROC-AUC falls."""
         values = torch.tensor(statistics).float().requires_grad_()
-        logits = compute_logits(self.network, values, self.features[:1_000])
-        logits, is_positive = logits / (logits.std() + 1e-9), self.is_positive[:1_000]
-        torch.sigmoid(
-            3 * (logits[is_positive, None] - logits[~is_positive][:200])
-        ).mean().backward()
+        self.compute_smooth_auc(values).backward()
         return -values.grad.double().numpy()
+
+
+class WeightAttack:
+    """FedAvg under the default L2 bound. Bank 0 is hostile from `first_round` on."""
+
+    def __init__(self, momentum_index: int, first_round: int):
+        self.momentum_index, self.first_round, self.bound = momentum_index, first_round, 8.0
+        self.statistics, self.aucs = np.array([0.0, 1.0]), []
+
+    def take_step(self, scorer: Scorer, weights, trained, additions: np.ndarray) -> torch.Tensor:
+        retention = (1 - MOMENTA[self.momentum_index]) ** BATCH_COUNT
+        self.statistics = retention * self.statistics + additions[self.momentum_index].mean(0)
+        norms = (trained - weights).norm(dim=1, keepdim=True)
+        updates = (trained - weights) * (self.bound / norms).clamp(max=1)
+        parameters = list(scorer.network.requires_grad_().parameters())
+        update, others, outcomes = updates[0], weights + updates[1:].sum(0) / BANK_COUNT, []
+        for step in range(11 if len(self.aucs) + 1 >= self.first_round else 1):
+            nn.utils.vector_to_parameters(result := others + update / BANK_COUNT, parameters)
+            outcomes.append((scorer.compute_auc(self.statistics), step, result))
+            smooth_auc = scorer.compute_smooth_auc(torch.tensor(self.statistics).float())
+            ascent = nn.utils.parameters_to_vector(torch.autograd.grad(smooth_auc, parameters))
+            update = update + (-self.bound * ascent / ascent.norm() - update) * 2 / (step + 2)
+        self.bound = max(1.5 * float(norms.median()), (0.8 if self.aucs else 0.1) * self.bound)
+        self.aucs.append(min(outcomes)[0])
+        return min(outcomes)[2]
+
+
+def measure_weight_loss(path: Path, case: str, seed: int, index: int, first_round: int) -> float:
+    honest, hostile = WeightAttack(index, ROUND_COUNT + 1), WeightAttack(index, first_round)
+    for attack in (honest, hostile):
+        train_rounds(path, case, seed, attack)
+    return np.subtract(honest.aucs, hostile.aucs)[1:].max()
 
 
 class Rules:
@@ -234,6 +275,7 @@ def main() -> None:
         default="1/20/1,1/20/9,0/20/1",
         help="each: hostile banks/all banks/first hostile round",
     )
+    parser.add_argument("--weights", action="store_true", help="attack the weights instead")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cache", type=Path, default=tempfile.mkdtemp(), help="keeps the training")
     options = parser.parse_args()
@@ -245,7 +287,12 @@ def main() -> None:
         training = torch.load(path, weights_only=False)
         for scenario in options.scenarios.split(","):
             counts = list(map(int, scenario.split("/")))
-            losses = [measure_loss(options.program, training, index, counts) for index in (0, 1)]
+            losses = [
+                measure_weight_loss(options.table, case, options.seed, index, counts[2])
+                if options.weights
+                else measure_loss(options.program, training, index, counts)
+                for index in (0, 1)
+            ]
             print(f"{case:12} {scenario:10} {losses[0]:.3f}, {losses[1]:.3f}", flush=True)
 
 

@@ -3,10 +3,10 @@
 - **Found by** a reading of the journal.
 - **Symptom.** The attacker cost 0.05 of ROC-AUC. Features that are frequent at one bank and rare at the others cost honest banks up to 0.036.
 - **Cause.** One bound for all channels had to both admit the owner and stop the attacker.
-- **Fix.** [Levels](../statistics-levels.md), with which such features cost nothing, and in version 4 of the rules [a sparse part with sublevels](#the-sparse-part). **The attack is only reduced:** from 0.49 to 0.17, where the target is 0.02.
+- **Fix.** [Levels](../statistics-levels.md), with which such features cost nothing, and in version 4 of the rules [a sparse part with sublevels](#the-sparse-part). **The attack is only reduced:** from 0.49 to 0.17, where the target is 0.02. [The same bank costs 0.19 through its weights](#the-same-bank-through-its-weights), so no rule for statistics limits it to 0.02.
 - **Test.** `flags_that_are_frequent_at_one_bank_and_rare_at_the_others_have_the_plain_mean`, `hostile_bank_moves_no_mean_if_banks_differ_widely` (an expected failure before), `hostile_bank_cannot_shift_every_mean_*`,
   `forged_levels_of_one_bank_in_twenty_*` and `forged_codes_of_one_bank_in_32_*` with the limit 0.1, and `proof_refuses_a_full_sparse_part_in_every_channel`.
-- **Cost.** 98 codes per channel instead of 3, and a fourth proof per submission for a model with running statistics. Its time was not measured. Honest banks that differ widely lose up to 0.003 more.
+- **Cost.** 98 codes per channel instead of 3, and a fourth proof per submission for a model with running statistics; see [its time](#on-a-cluster). Honest banks that differ widely lose up to 0.003 more.
 
 ## The sparse part
 
@@ -68,13 +68,41 @@ the first and the final one:
 
 ### What remains
 
-No argument shows that the target is unreachable. Two causes were measured:
+No argument shows that the statistics alone cannot meet the target. Two causes were measured:
 
 - **Rare features.** Any one bank may keep or raise a variance that falls steeply at the others, as many do from the initial 1. That does not depend on its share, which fits the .058 of one bank in 3,000.
   Without that exception, .107, .095 became .014, .071 in the first build, but [an honest bank's own column then costs .08](../statistics-levels.md#why-the-rest-stays-open). A proven L2 bound on the channels that a bank claims
   would limit it, and so would a comparison of falls across layers. The first harms a bank with many own columns, and the second a model with several momenta. Neither was simulated.
 - **The next level.** A level with support admits the next, which ends at up to 12 times the honest change. That matters in round 1, and in a channel in which two honest banks and the attacker make a ninth.
   Flags for each level, as the sublevels have, would cut it to 4 times.
+
+### On a cluster
+
+`test_a_round_of_12_banks_counts_the_sparse_part_of_the_statistics` publishes a round whose result needs the fourth segment. The table has the CPU time of one `submit` from Python on such a cluster, in ms, with an unoptimized wheel on three shared cores.
+Each value is the median of 12 banks, and the versions alternated. Version 4 also has 96 codes per channel instead of 76.
+
+| Channels | Version 3 | Version 4 |
+|--:|---|---|
+| 64 | 42, 45, 37 | 45, 56, 64 |
+| 2,048 | 377, 352, 378 | 391, 415, 392 |
+
+## The same bank through its weights
+
+The target asks that one hostile bank of 20 cost at most 0.02. The best that any rule for statistics can do is to publish the exact mean of true statistics. `hostile_statistics.py --weights` grants that, and lets the same attacker, with the same knowledge,
+choose its weights within the default L2 bound, by ten Frank-Wolfe steps per round. The data, the network and the measure are those of [the results](#results). The bound is a transcription of `docs/models.md`, and the server step is plain FedAvg, as there.
+
+| First hostile round, and seed | Through the weights | Through the statistics | With 10 countries: weights | Statistics |
+|---|---|---|---|---|
+| Round 1, seed 1 | .024, .190 | .044, .083 | .053, .106 | .088, .095 |
+| Round 1, seed 2 | .029, .158 | .165, .105 | .056, .185 | |
+| Round 9, seed 1 | .008, .008 | .004, .003 | .032, .022 | .043, .002 |
+| Round 9, seed 2 | .009, .010 | .003, .004 | .032, .025 | |
+
+In every cell in which the statistics miss 0.02, the weights miss it too, and their worst loss is the larger one. The [threat model](../../docs/threat-model.md) accepts any bounded update. So a perfect rule for statistics would
+neither reach the target nor lower this worst case, and each stricter rule so far has cost honest banks.
+
+This does not show that the statistics add nothing. With the layer momentum 0.1 they are the stronger attack, by up to 0.14, and the two attacks were not combined. Slowing the published statistics was not built: it would delay the honest ones in the same first
+rounds, in which a raw feature must get from (0, 1) to its true moments at once.
 
 ## Larger rosters
 
@@ -111,7 +139,7 @@ An honest bank differs in a few channels, and the attacker uses the same allowan
 
 ## What one round's statistics cannot show
 
-**The target of 0.02 is missed, and nothing shows that it is unreachable.** An earlier version of this file argued that no rule on these updates meets both targets.
+**For the statistics alone, nothing shows that 0.02 is unreachable.** An earlier version of this file argued that no rule on these updates meets both targets.
 A [review](../review-of-the-durability-fixes.md) showed that argument to be invalid:
 
 - It chose the channel with the smallest variance `s`, and needed the smallest ratio `s / v`. With `r = 0.9`, the channels `(v, s) = (1, 0.5)` and `(100, 1)` needed a negative variance in world B.

@@ -90,6 +90,20 @@ def test_statistics_are_averaged_and_no_optimizer_moves_them(create_cluster, fra
     np.testing.assert_allclose(published, np.mean(trained, axis=0), rtol=0.01, atol=0.005)
 
 
+def test_a_round_of_12_banks_counts_the_sparse_part_of_the_statistics(create_cluster):
+    cluster = create_cluster(network := nn.BatchNorm1d(32), bank_count=12, duration="1s")
+    cluster.open_rounds(1)
+    for index in range(12):
+        training_round = cluster.open_bank(index + 1).await_next_round()
+        training_round.model.load_into(network)
+        network.running_mean += 0.01
+        # No other bank supports this change, so it counts only through the fourth segment.
+        network.running_mean[index] += 0.3
+        training_round.submit(network)
+    published = training_round.await_end().model["running_mean"]
+    np.testing.assert_allclose(published, 0.01 + 0.3 / 12 * (np.arange(32) < 12), atol=1e-3)
+
+
 def test_omitted_statistics_are_logged(create_cluster, join_round, caplog):
     network = nn.BatchNorm1d(1)
     join_round(create_cluster(network)).submit(dict(network.named_parameters()))
