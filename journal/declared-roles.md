@@ -33,7 +33,14 @@ Each earlier fix had refined the inference, and several caused regressions.
 | Keras state, by the assignments in its layer's `call` | A variable that is wrongly frozen is refused at `submit` |
 | Whether a dict has been trained, for `keep_statistics` | JAX replaces the dict in every step, so it has no identity |
 
-A variance under a name that shows none, such as a PyTorch buffer `sigma2`, is still averaged as a mean unless it is declared. Refusing every positive buffer would refuse each `pos_weight` and input scale.
+## What no rule can infer
+
+A variance under a name that shows none, such as a PyTorch buffer `sigma2`, is averaged as a mean unless it is declared. Refusing every positive buffer would refuse each `pos_weight` and input scale. That average is the right value, but its rounding could cross 0,
+which gave NaN. A bank now rounds such a change toward zero, so the mean of values that are not negative is not negative, whatever they mean (`variance_that_is_averaged_as_a_mean_never_becomes_negative`). Its step stays absolute, about 5e-5 at first,
+where a declared variance has a relative one.
+
+A file, a dict or a list does not even show what is a buffer. There, `sigma2` with its initial ones has the bytes of the trained scale of a `LayerNorm`, and a table `users.weight` those of a `Linear` layer with that name. A rule that refuses one refuses the other,
+and so every model with a vector of ones or a matrix. The declaration is the only further input.
 
 ## Size
 

@@ -6,3 +6,10 @@
 - **Fix:** The operator declares the copy as `tied:SOURCE`. Undeclared clones still count twice.
 - **Rejected:** Each rule that infers a tie from the values, and refusing equal tensors: the layers of `nn.TransformerEncoder` start as copies.
 - **Test:** `clones_that_are_declared_tied_count_once_in_the_norm`.
+
+## Why undeclared clones stay so
+
+Take a module whose two layers share one matrix, and one whose second layer is a `deepcopy` of its first. With the same initial values, their files with cloned tensors have the same bytes. The first needs one tensor, and the second two, so every rule on the file is wrong
+for one of them. Refusing both would refuse each `nn.TransformerEncoder`. A module shows its ties, and `write_initial_model` uses them.
+
+A bank knows its ties, but cannot count the tensor once: the proof bounds the norm of all coordinates, and with an update of only one clone, the published clones would differ. The receipt's `clipping` shows the norm that counted.

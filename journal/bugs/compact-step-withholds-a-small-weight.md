@@ -7,7 +7,8 @@
   use the block code. Version 3 had only made the exact step the default, at three times the download, and left the bug to everybody who set `step_bits`.
 - **Rejected,** on paper. The service cannot know how much a weight matters. Exact values for each weight whose remainder is large against it would cover most of a zero-initialized tensor, and one such value per block can go to the wrong weight. A higher size threshold leaves wider models wrong.
 - **Test.** `step_publishes_a_coefficient_far_below_its_neighbors`, which was a `known_issue` test that had to fail. `the_model_is_the_exact_sum_once_the_block_code_is_off` covers the switch on a cluster.
-- **Cost.** Banks hold the optimizer state. An operator who configures version 3 with `step_bits` while rounds are running still gets the block code, until the next `resume`.
+- **Cost.** Banks hold the optimizer state.
+- **No way back.** `operator configure` could still select the block code until the next `resume`. It now refuses (`the_block_code_cannot_be_selected`). So only a cluster that had the code before its upgrade, and skips the documented pause and `resume`, keeps it.
 
 ## Attempts within the block code
 
@@ -34,3 +35,4 @@ None was built.
 
 Not built. A plan is a function of the ordered settings, which the replay, each signer and each audit recompute, so a change of that function alters stored rounds. It would take a new log command that records the first
 round of the new code, a field in the snapshot, and a rule that lets signers and audits accept both plans of version 3, with `has_block_step` no longer following from the version.
+A leader cannot hold such a round back either: no command opens a round. Every replica derives it while it applies the previous certificate, and must do so as the release that wrote the log did.

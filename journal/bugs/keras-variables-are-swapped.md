@@ -36,8 +36,23 @@ Unnamed like layers in a list have no such identity, so `write_initial_model` de
 
 **Rejected:** demanding names for all like layers, which refuses every subclassed model with two `Dense(64)`. And reordering instead of refusing: a list from `get_weights()` would still have the other order.
 
-**Limits:** a model file of release 0.4 has no labels, so only its names are checked. A Flower client's list has neither. Two unnamed branches of a Functional model that read the same inputs are known by their position in the graph alone.
+**Limits:** a model file of release 0.4 has no labels, so only its names are checked. Two unnamed branches of a Functional model that read the same inputs are known by their position in the graph alone.
 
 **Cost:** under `tf_keras` 2.22, `load_into` of a layer with 1,600 named sublayers took 1.2 to 1.4 s in three runs.
 
 **Tests:** `test_unnamed_layers_in_a_list_are_refused` and `test_like_layers_match_by_their_attribute_or_their_inputs`.
+
+## In a Flower client
+
+A client exchanges bare lists, which have no labels, so it could still swap two layers.
+
+**Fix:** if the model has labels, `run_client` wraps `Layer.set_weights`, which does nothing new outside that client's training. It compares the labels of the Keras model that got the list, before the submission.
+
+**Rejected:** searching the client's attributes or the garbage collector for a Keras model. A `ClientApp` builds its model inside a function, and may have dropped it.
+
+**What remains:** a client that assigns the variables one by one or on another thread, and the first round of one that imports Keras only inside its training. The package then sees a list of arrays alone, which is the same for both orders.
+
+A file of release 0.4 has the same bytes for both orders of two unnamed layers with equal initial values, and otherwise differs only in random values. So no check at a bank can find the operator's order. Refusing every such file would stop
+all stored models with two `Dense(64)`, of which nearly all banks share one program.
+
+**Test:** the second half of `test_like_layers_match_by_their_attribute_or_their_inputs`.

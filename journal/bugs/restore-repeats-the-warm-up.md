@@ -8,5 +8,6 @@
   - Configuring `momentum = 0.5`: an explicit value turns the step gain off for good.
   - A setting for the count: it would outlast the model.
   - A second kind of load order: every reader of the initial model would have to know both. The separate order names the model's hash, so it cannot continue another one.
-- **Limit:** `load-model --optimizer-state` states no count, so the default momentum is still 0 in that model's first three rounds.
-- **Tests:** `prior_training_counts_until_another_model_is_loaded`, `restored_cluster_takes_the_step_that_the_lost_one_would_have`.
+- **`load-model --optimizer-state`** had the same symptom, since it states no count. Under version 4 of the rules, a model that is loaded with any optimizer state now starts at its fourth round. That needs no order and no new field: the length of the state
+  is in the order or the certificate that loads it. A state from a model's first or second round gets its momentum up to two rounds early.
+- **Tests:** `model_that_is_loaded_with_an_optimizer_state_keeps_its_momentum`, `prior_training_counts_until_another_model_is_loaded`, `restored_cluster_takes_the_step_that_the_lost_one_would_have`.

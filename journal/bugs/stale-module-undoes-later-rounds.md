@@ -6,12 +6,16 @@
 
 **Cause:** `submit` subtracted the round's model from whatever it was given.
 
-**Fix:** `load_into` records the model's hash for each trained PyTorch parameter, its storage, and each Keras variable. `submit` refuses a tensor whose last load was of another model. Copies have no such link, so they are refused if the bank has read other models, and the process has never read this one. After round 1, a module or its `state_dict()` is also refused if the process has read no model at all, as after a restart from a checkpoint.
+**Fix:** `load_into` records the model's hash for each trained PyTorch parameter, its storage, each Keras variable and each array of a dict; so does reading an array of the model. `submit` refuses a tensor whose last load was of another model. Copies have no such link, so they are refused if the bank has read other models, and the process has never read this one. After round 1, any weights are also refused if the process has read no model at all, as after a restart from a checkpoint.
 
 **Failed attempt:** a record per module, with the last load found by shared memory. A load through a temporary wrapper was forgotten with the wrapper, so a right module was refused. The search also took time for each module of the process.
 
 **Rejected:** comparing distances to the two models refuses an honest bank whose update opposes the last step. Sending the change against the old model is not "computed against this round's model".
 
-**Limits:** a stale copy passes if the process has also read the round's model, and a plain dict also if it has read none. A module that once had `load_into`, and is later filled in another way, is refused until it gets `load_into` again.
+**Cost:** a module or an array that has once had a model's values, and is later filled in another way, is refused until it gets `load_into` again.
+
+**What no rule can refuse:** new arrays that were computed from an earlier model, in a process that has also read the round's. Take two programs that read the models `a` and then `b`. One submits `a + d`, and the other `b + e`, where its training gave `e = a - b + d`.
+The package sees the same calls and the same bytes, and the second is right. An update like `e`, which reverses the last step, is what a bank sends whose data that step has harmed. Only a mark that travels through the arithmetic could separate them, and
+none survives `torch.from_numpy`, JAX or a file. This is [the missing proof of training](open-no-proof-of-training.md), seen from the bank.
 
 **Tests:** `python/tests/test_provenance.py`.

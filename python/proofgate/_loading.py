@@ -174,7 +174,8 @@ def load_model(
         arrays = conversion.restore_arrays(own_source, arrays)
     assign_arrays(module, own_source, arrays)
     trained_names = (it for it, name in loaded.items() if matcher.get_role(name) == "trained")
-    record_loaded_tensors(source, trained_names, model_hash)
+    result = read_source(module) if is_tree else source  # A dict has new arrays.
+    record_loaded_tensors(result, trained_names, model_hash)
 
     untrainable_names = matches.keys() & (source.quantized_names | source.offloaded.keys())
     dtypes = {name: get_narrow_dtype(source.tensors[each]) for each, name in loaded.items()}
@@ -199,7 +200,6 @@ def load_model(
     )
     _record_later_load(load, module)
     if is_tree:
-        result = read_source(module)
         for values in (own_values, _read_excluded_statistics(matcher, result, loaded)):
             tree_history.record_untrained_values(
                 {it: values[it] for it in values.keys() - kept_names}

@@ -7,12 +7,14 @@ import weakref
 from collections.abc import Iterable
 from typing import Any
 
+import numpy as np
+
 from proofgate._sources import Source, identify_memory
 from proofgate._storage import is_sharded
 from proofgate.errors import InvalidTensorError
 
 _loaded_hashes: dict[int, str] = {}
-"""The model that `load_into` has last put into each live tensor, storage or variable, by its id."""
+"""The model whose values each live array, tensor, storage or variable has last got, by its id."""
 _read_hashes: set[str] = set()
 """The models whose values this process has loaded, read or saved."""
 _last_read_hashes: dict[str, str] = {}
@@ -25,31 +27,37 @@ def record_read(bank_key: str | None, model_hash: str) -> None:
         _last_read_hashes[bank_key] = model_hash
 
 
-def check_model_was_read(bank_key: str | None, model_hash: str, requires_read: bool) -> None:
-    """Fail if the bank has read other models only, or with `requires_read` if it has read none.
+def check_model_was_read(bank_key: str | None, model_hash: str, is_initial: bool) -> None:
+    """Fail if the bank has read other models only, or none.
 
-    This covers the copies of weights, which nothing links to a load.
+    This covers the copies of weights, which nothing links to a load. The operator may have passed
+    on the initial model in another way.
     """
     if model_hash in _read_hashes:
         return
     if bank_key in _last_read_hashes:
         check_base_hash(_last_read_hashes[bank_key], model_hash)
-    if requires_read:
+    if not is_initial:
         raise InvalidTensorError(
             f"this round trains model {model_hash:.16}, which this process has never loaded, so the"
-            " weights would undo other rounds; call its load_into, and train again"
+            " weights would undo other rounds; call its load_into, or read its arrays, and train"
+            " again"
         )
 
 
 def record_loaded_tensors(source: Source, names: Iterable[str], model_hash: str) -> None:
     for owner in (owner for name in names for owner in _list_owners(source, name)):
-        if id(owner) not in _loaded_hashes:
-            weakref.finalize(owner, _loaded_hashes.pop, id(owner), None)
-        _loaded_hashes[id(owner)] = model_hash
+        record_owner(owner, model_hash)
+
+
+def record_owner(owner: Any, model_hash: str) -> None:
+    if id(owner) not in _loaded_hashes:
+        weakref.finalize(owner, _loaded_hashes.pop, id(owner), None)
+    _loaded_hashes[id(owner)] = model_hash
 
 
 def check_loaded_tensors(source: Source, names: Iterable[str], model_hash: str) -> None:
-    """Fail if the last `load_into` that has reached one of the tensors was of another model."""
+    """Fail if one of the tensors has last got its values from another model."""
     for name in names:
         hashes = (_loaded_hashes.get(id(owner)) for owner in _list_owners(source, name))
         check_base_hash(next(filter(None, hashes), model_hash), model_hash)
@@ -69,6 +77,10 @@ def _list_owners(source: Source, name: str) -> list[Any]:
     if name in source.variables:
         return [source.variables[name]]
     tensor = source.tensors[name]
+    if isinstance(tensor, np.ndarray):
+        if not identify_memory(tensor):
+            return [tensor]
+        tensor = tensor.base  # The result of `Tensor.numpy`.
     if not (hasattr(tensor, "untyped_storage") and identify_memory(tensor)):
         return []
     return [(tensor.to_local() if is_sharded(tensor) else tensor).untyped_storage(), tensor]

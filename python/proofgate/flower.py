@@ -35,6 +35,7 @@ from flwr.compat.common import recorddict_compat
 from numpy.typing import NDArray
 
 from proofgate._constants import has_changed
+from proofgate._flower_keras import check_filled_layers
 from proofgate._flower_mods import adapt_mods
 from proofgate._kept import LoadHistory
 from proofgate._loading import check_patterns
@@ -127,7 +128,8 @@ def run_client(
             evaluated_names.update(evaluation or ())
         arrays_before_noise.clear()
         try:
-            trained, metrics = exchange.train({**settings, **(train_config or {})})
+            with check_filled_layers(model, order):
+                trained, metrics = exchange.train({**settings, **(train_config or {})})
             _check_divergence(model, trained)
         except _NoResultError as error:
             _log_failure(f"round {number} is skipped", error)

@@ -7,7 +7,10 @@ import numpy as np
 import proofgate
 import pytest
 import torch
+from flwr.client import NumPyClient
 from proofgate._tensors import decode_tensor
+from proofgate.flower import run_client
+from scripted_bank import ScriptedBank
 
 pytestmark = pytest.mark.filterwarnings("ignore::DeprecationWarning")
 
@@ -228,6 +231,19 @@ def test_like_layers_match_by_their_attribute_or_their_inputs(write_model, is_fu
     np.testing.assert_equal(network.get_weights(), initial.get_weights())
     with pytest.raises(proofgate.InvalidTensorError, match="is at the position of"):
         model.load_into(create_network("payee", "payer"))
+
+    class Client(NumPyClient):
+        def __init__(self, *keys):
+            self.network = create_network(*keys)
+
+        def fit(self, parameters, config):
+            self.network.set_weights(parameters)
+            return self.network.get_weights(), 1, {}
+
+    assert run_client(bank := ScriptedBank(model, []), Client("payer", "payee"))
+    with pytest.raises(proofgate.InvalidTensorError, match="is at the position of"):
+        run_client(bank, Client("payee", "payer"))
+    assert len(bank.submissions) == 1
 
 
 def test_like_layers_may_have_a_name_on_one_side_only(write_model):

@@ -67,7 +67,12 @@ def test_a_module_of_an_earlier_round_is_refused_in_another_dtype(create_model):
 
 def test_a_module_that_was_never_loaded_is_refused(create_model):
     model, network = create_model(create_network()), create_network()
-    for weights in (network, network.state_dict(), create_keras_network()):
+    for weights in (
+        network,
+        network.state_dict(),
+        dict(network.state_dict()),
+        create_keras_network(),
+    ):
         assert_refused(model, weights)
     network.load_state_dict({name: torch.from_numpy(array) for name, array in model.items()})
     assert len(model._encode_trained(network)) == 2
@@ -81,6 +86,20 @@ def test_copies_are_refused_if_only_another_model_was_read(create_model):
     assert_refused(current, copy.deepcopy(tree))
     assert len(current._encode_trained({"weight": current["weight"] + 1})) == 1
     assert_refused(current, earlier)
+
+
+def test_arrays_of_an_earlier_round_are_refused_although_the_model_was_read(create_model):
+    earlier, current = (create_model(create_network()) for _ in range(2))
+    earlier.load_into(tree := {name: np.zeros_like(array) for name, array in current.items()})
+    earlier.load_into(network := create_network())
+    views = {name: tensor.numpy() for name, tensor in network.state_dict().items()}
+    for weights in (dict(earlier), tree, views):
+        weights["1.bias"] += 1
+        assert_refused(current, weights)
+    current.load_into(tree)
+    current.load_into(network)
+    for weights in (dict(current), tree, views):
+        assert len(current._encode_trained(weights)) == 2
 
 
 def test_a_later_load_through_a_wrapper_or_a_state_dict_counts(create_model):

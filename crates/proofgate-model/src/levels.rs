@@ -216,12 +216,24 @@ impl Levels {
             fall >= Fall::Steep,
             fall >= Fall::Steepest,
         ];
+        // A mean can be a variance whose name does not show it, so rounding must not make it negative.
+        let full_code = f64::from(self.full_code);
+        let rounded_shift: f64 = (list_fills(shift, &self.shift_widths).zip(&self.shift_widths))
+            .map(|(fill, width)| (fill * full_code).round() / full_code * width)
+            .sum();
+        let becomes_negative = base.mean.min(trained.mean) >= 0.0
+            && f64::from(base.mean) + rounded_shift / SHIFT_PER_DEVIATION * unit.sqrt() < 0.0;
+        let round = if becomes_negative {
+            f64::trunc
+        } else {
+            f64::round
+        };
         let fills = list_fills(shift, &self.shift_widths)
             .chain(list_fills(growth, &self.growth_widths))
             .chain(list_fills(shift.abs(), &self.shift_widths).skip(1))
             .chain(flags.map(f64::from));
         for (code, fill) in codes.iter_mut().zip(fills) {
-            *code = (fill * f64::from(self.full_code)).round() as i16;
+            *code = round(fill * full_code) as i16;
         }
         let is_clipped = shift.abs() > self.shift_widths[0] || growth.abs() > self.growth_widths[0];
         (shift.abs().max(growth.abs()), is_clipped)

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use proofgate_model::{TrainingSettings, WorsenedMetric};
+use proofgate_model::{OptimizerState, TrainingSettings, WARM_UP_ROUND_COUNT, WorsenedMetric};
 
 use super::{Operation, Order, Phase, PriorTraining, Round, cluster_state::ClusterState};
 use crate::{AbortReason, Certificate, Endorsed, ModelState, Replacement, RoundResult, Signed};
@@ -42,16 +42,41 @@ pub fn find_due_replacement(
 /// Returns the number of `round` among the rounds of its model, from 1. A loaded model starts again, and a
 /// rollback continues the count of the round that it restores. So does a restore. `certificates` cover the earlier rounds.
 ///
-/// From version 3 of the rules in `settings` on, earlier rounds count only if they were published.
+/// From version 3 of the rules in `settings` on, earlier rounds count only if they were published. From version 4
+/// on, a model that was loaded with an optimizer state has had its warm-up, which would discard that state.
 pub fn derive_model_round(
     orders: &[Arc<Signed<Order>>],
     certificates: &[Arc<Endorsed<Certificate>>],
     round: u64,
     settings: &TrainingSettings,
 ) -> u64 {
-    let prior = find_prior_training(orders, certificates, round);
-    count_own_rounds(certificates, round, settings)
-        .saturating_add(prior.map_or(0, |it| it.round_count))
+    let prior_count = match find_prior_training(orders, certificates, round) {
+        Some(prior) => prior.round_count,
+        None if settings.get_version() > 3 && has_loaded_state(orders, certificates, round) => {
+            WARM_UP_ROUND_COUNT
+        }
+        None => 0,
+    };
+    count_own_rounds(certificates, round, settings).saturating_add(prior_count)
+}
+
+/// Returns whether the model from which `round` starts was loaded with an optimizer state that is not empty.
+fn has_loaded_state(
+    orders: &[Arc<Signed<Order>>],
+    certificates: &[Arc<Endorsed<Certificate>>],
+    round: u64,
+) -> bool {
+    let replaced = (list_ancestors(certificates, round)
+        .filter_map(Certificate::get_replaced_model))
+    .find_map(|(it, state)| it.source_round.is_none().then_some(state));
+    let find_initial = || {
+        (orders.iter().rev()).find_map(|order| match order.statement.operation {
+            Operation::LoadModel { state, .. } => Some(state),
+            _ => None,
+        })
+    };
+    let empty_length = OptimizerState::default().as_bytes().len() as u64;
+    (replaced.or_else(find_initial)).is_some_and(|it| it.optimizer_state.length > empty_length)
 }
 
 /// Returns the training in another cluster of the model from which `round` starts.

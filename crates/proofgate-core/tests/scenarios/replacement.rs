@@ -224,6 +224,42 @@ fn warm_up_counts_from_the_first_round_of_the_model() {
 }
 
 #[test]
+fn model_that_is_loaded_with_an_optimizer_state_keeps_its_momentum() {
+    let assert_momentum = |cluster: &Cluster, momentum| {
+        let expected = proofgate_model::Optimizer::FedAvgM {
+            learning_rate: 1.0,
+            momentum,
+        };
+        assert_eq!(
+            cluster.get_round().announcement.statement.plan.optimizer,
+            expected
+        );
+    };
+    let settings = RoundSettings {
+        training: Default::default(),
+        ..create_settings()
+    };
+    let mut cluster = Cluster::configure(&create_consortium(4));
+    cluster.operate(Operation::Configure(settings)).unwrap();
+    let (state, dimension) = (create_model_state(0, &[1_u8; 16]), DIMENSION as u64);
+    cluster
+        .operate(Operation::LoadModel { state, dimension })
+        .unwrap();
+    cluster.advance();
+    assert_momentum(&cluster, 0.5);
+    for (state, momentum) in [(create_model_state(0, &1_u8), 0.0), (state, 0.5)] {
+        let change = ModelChange {
+            state,
+            ..create_change(&cluster, 0)
+        };
+        order_change(&mut cluster, change);
+        cluster.request_abort();
+        cluster.advance();
+        assert_momentum(&cluster, momentum);
+    }
+}
+
+#[test]
 fn prior_training_counts_until_another_model_is_loaded() {
     let settings = RoundSettings {
         training: Default::default(),

@@ -101,6 +101,32 @@ fn declarations_override_names_and_the_roles_of_a_stored_model() {
 }
 
 #[test]
+fn variance_that_is_averaged_as_a_mean_never_becomes_negative() {
+    for initial in [0.01, 1.0, 7.0, 1_000.0] {
+        for bank_count in [1, 20] {
+            let create_tensors = |value| {
+                [
+                    create_vector("sigma2", &[value]),
+                    create_vector("weight", &[value]),
+                ]
+            };
+            let model = import_tensors(&create_tensors(initial), &[("sigma2", "statistic")]);
+            let mut training = Training::new("", model.unwrap());
+            for _ in 0..6 {
+                let update = training
+                    .model
+                    .compute_update(&create_tensors(1e-7))
+                    .unwrap();
+                training.run_round(&vec![update; bank_count]);
+                let published = training.model.get_statistics()[0].mean;
+                assert!(published >= 0.0, "{initial} became {published}");
+            }
+            assert!(training.model.get_statistics()[0].mean < 1e-4);
+        }
+    }
+}
+
+#[test]
 fn clones_that_are_declared_tied_count_once_in_the_norm() {
     let create_clones = |value| ["embedding", "head"].map(|name| create_matrix(name, &[value]));
     let tie = ("head", "tied:embedding");

@@ -147,7 +147,14 @@ fn merge_settings(
         remove_key(&mut table, &path);
     }
     merge_tables(&mut table, changes);
-    Ok(table.try_into()?)
+    let merged: RoundSettings = table.try_into()?;
+    let is_outdated = |settings: &RoundSettings| settings.training.clone().replace_outdated_rules();
+    ensure!(
+        is_outdated(settings) || !is_outdated(&merged),
+        "training.version {} would use the block code, which withholds small weights; set it to {RULES_VERSION}, or step_bits to \"exact\"",
+        merged.training.get_version()
+    );
+    Ok(merged)
 }
 
 /// Splits a dotted TOML key, whose names may be quoted.
@@ -258,6 +265,15 @@ mod tests {
         ] {
             assert_eq!(list_differences(unset_keys, changes).unwrap(), expected);
         }
+    }
+
+    #[test]
+    fn the_block_code_cannot_be_selected() {
+        for changes in ["version = 3, step_bits = 4", "version = 2"] {
+            let error = list_differences(&[], &format!("training = {{ {changes} }}")).unwrap_err();
+            assert!(error.to_string().contains("block code"), "{error}");
+        }
+        list_differences(&[], "training = { version = 2, step_bits = 'exact' }").unwrap();
     }
 
     #[test]

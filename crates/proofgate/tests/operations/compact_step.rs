@@ -35,7 +35,9 @@ async fn the_model_is_the_exact_sum_once_the_block_code_is_off() {
 
     let steps = [(3, Some(2)), (3, Some(4)), (4, Some(2)), (4, None)];
     for (number, (version, step_bits)) in (1_u8..).zip(steps) {
-        cluster.configure_rounds(&create_step_settings(version, step_bits));
+        // `operator configure` refuses the block code, which an earlier release may have ordered.
+        let settings = Operation::Configure(create_step_settings(version, step_bits));
+        cluster.operator.operate(settings).await.unwrap();
         if number == 1 {
             // `operator resume` would select the latest rules, as it does in round 2.
             cluster.hold_clock();
