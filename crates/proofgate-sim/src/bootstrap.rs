@@ -1,6 +1,6 @@
 //! Gives a new cluster the nodes, the banks, the settings and the model in its directory.
 
-use proofgate_client::Operator;
+use proofgate_client::{Error, Operator};
 use proofgate_core::{Role, state::Operation};
 use proofgate_model::OptimizerState;
 use proofgate_proto::read_toml;
@@ -9,7 +9,22 @@ use crate::ClusterDirectory;
 
 const ENROLLMENT_BATCH_LENGTH: usize = 5_000;
 
-/// Only registers new nodes if the cluster has a model. The model comes last, so an interrupted call can be repeated.
+/// Returns the operator of the task `name`, which it creates and bootstraps if that is new.
+pub(crate) async fn bootstrap_task(
+    operator: &Operator,
+    directory: &ClusterDirectory,
+    name: &str,
+) -> anyhow::Result<Operator> {
+    bootstrap_cluster(operator, directory).await?;
+    let operator = match operator.select_task(name).await {
+        Err(Error::UnknownTask { .. }) => operator.create_task(name).await?,
+        result => result?,
+    };
+    bootstrap_cluster(&operator, directory).await?;
+    Ok(operator)
+}
+
+/// Only registers new nodes if the task of `operator` has a model. The model comes last, so an interrupted call can be repeated.
 pub(crate) async fn bootstrap_cluster(
     operator: &Operator,
     directory: &ClusterDirectory,

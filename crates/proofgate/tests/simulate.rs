@@ -117,6 +117,21 @@ async fn assert_faults_tolerated(cluster: &str, faults: &[&str]) {
 }
 
 #[tokio::test]
+async fn each_task_keeps_every_promise_through_a_leader_change() {
+    let fault = "at_s = -2, action = 'kill', target = 'leader', duration_s = 2";
+    let workload = format_workload("", "replay swapped_update stolen_proof", &[fault]);
+    let (output, report) = run_simulation(&format!(
+        "{workload}\ntasks = {{ count = 2, stagger_s = 1 }}"
+    ))
+    .await;
+    assert!(output.status.success(), "{}", describe_output(&output));
+    for task in [&report, &report["tasks"]["task-2"]] {
+        assert_eq!(task["rounds"][0]["honest_in_aggregate"], 21);
+        assert_eq!(task["rounds"][1]["honest_in_aggregate"], 21);
+    }
+}
+
+#[tokio::test]
 async fn checker_recomputes_the_models_of_banks_with_sizes() {
     let workload = format_workload("", "over_norm late", &[]);
     let keys = "count = 24, size_sigma = 1.5, participation = 0.7";

@@ -64,12 +64,12 @@ type Tasks = JoinSet<anyhow::Result<()>>;
 
 impl SimulatedBank {
     /// Opens the bank as a new process would: with its state directory and no connection.
-    pub fn open(
+    pub async fn open(
         shard: &Arc<ShardState>,
         role: BankRole,
         progress: Arc<Mutex<BankProgress>>,
     ) -> anyhow::Result<Arc<Self>> {
-        let bank = shard.open_bank(role.bank)?;
+        let bank = shard.open_bank(role.bank).await?;
         record_round_reads(bank.get_session(), &shard.recorder);
         Ok(Arc::new(Self {
             shard: shard.clone(),

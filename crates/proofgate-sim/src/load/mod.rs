@@ -64,8 +64,8 @@ impl Shard {
         let own_roles = options.selection.select_roles(&roles)?;
         let mut config = load_config(&directory.get_bank_config_path(own_roles[0].bank))?;
         config.state_directory.push("follower");
-        let follower =
-            RoundFollower::new(Session::open(&config)?, recorder.clone(), workload.rounds).await?;
+        let session = (Session::open(&config)?.select_task(workload.tasks.get_name())).await?;
+        let follower = RoundFollower::new(session, recorder.clone(), workload.rounds).await?;
         let parameters = workload.to_parameters()?;
         proofgate_proof::prepare_prover(&parameters);
         let proof_count = MAX_PROVING_COORDINATES / workload.round.dimension;
@@ -83,10 +83,11 @@ impl Shard {
             follower,
             recorder,
         });
-        let banks = own_roles
-            .into_iter()
+        let banks = futures::stream::iter(own_roles)
             .map(|role| SimulatedBank::open(&state, role, Arc::default()))
-            .collect::<Result<_, _>>()?;
+            .buffered(MIN_CONCURRENT_READ_COUNT)
+            .try_collect()
+            .await?;
         Ok(Self { state, banks })
     }
 

@@ -7,7 +7,7 @@ use proofgate_checker as history;
 use proofgate_checker::{
     EventKind, HISTORY_VERSION, InitialModel, ModelFileVersion, Run, Tolerances, hash_aggregate,
 };
-use proofgate_client::Operator;
+use proofgate_client::{Operator, Session};
 use proofgate_core::{BankSizes, Participants, RoundResult, state::Operation};
 use proofgate_model::Model;
 use proofgate_proof::Aggregate;
@@ -17,7 +17,7 @@ use super::{
     Recorder, RoundFollower, close_times::record_expiries, recorder::describe_certificate,
     shard_state::load_config,
 };
-use crate::{ClusterDirectory, bootstrap::bootstrap_cluster, workload::Workload};
+use crate::{ClusterDirectory, bootstrap::bootstrap_task, workload::Workload};
 
 /// Describes a run of `workload` in which the recorder injects every listed fault.
 pub fn describe_run(workload: &Workload) -> Run {
@@ -86,8 +86,8 @@ impl RoundDriver {
         recorder: Recorder,
     ) -> anyhow::Result<Self> {
         let config = load_config(&directory.get_operator_config_path())?;
-        let operator = Operator::open(&config)?;
-        bootstrap_cluster(&operator, directory).await?;
+        let task = workload.tasks.get_name();
+        let operator = bootstrap_task(&Operator::open(&config)?, directory, task).await?;
         operator.operate(Operation::Pause).await?;
         let session = operator.get_session();
         if let Some(current) = session.get_round().await?.current {
@@ -128,7 +128,7 @@ impl RoundDriver {
             .operate(Operation::Configure(workload.to_settings()))
             .await?;
         let follower = RoundFollower::new(
-            Operator::open(&config)?.get_session().clone(),
+            Session::open(&config)?.select_task(task).await?,
             recorder.clone(),
             workload.rounds,
         )

@@ -35,7 +35,13 @@ struct BankThread {
 impl BankThread {
     /// Opens `bank` again, and continues its rounds.
     fn spawn(bank: &SimulatedBank) -> anyhow::Result<Self> {
-        let bank = SimulatedBank::open(&bank.shard, bank.role, bank.progress.clone())?;
+        let (shard, role, progress) = (bank.shard.clone(), bank.role, bank.progress.clone());
+        let run = async move {
+            SimulatedBank::open(&shard, role, progress)
+                .await?
+                .run_rounds()
+                .await
+        };
         let runtime = Builder::new_current_thread().enable_all().build()?;
         let (kill_sender, killed) = oneshot::channel();
         let ((result_sender, result), handle) = (oneshot::channel(), runtime.handle().clone());
@@ -44,7 +50,7 @@ impl BankThread {
                 tokio::select! {
                     biased;
                     _ = killed => Ok(()),
-                    result = bank.run_rounds() => result,
+                    result = run => result,
                 }
             });
             drop(runtime);

@@ -129,7 +129,7 @@ impl SimulatedBank {
                     .workload
                     .describe_update(self.shard.get_role(target), opened.index, 0);
             if let Some(prepared) =
-                prepare_update(&self.shard.open_bank(target)?, round, update).await?
+                prepare_update(&self.shard.open_bank(target).await?, round, update).await?
                 && let Ok(submission) = prepared.load_submission().await
             {
                 return extract_proof(context, &submission);

@@ -47,7 +47,7 @@ pub(super) struct ShardState {
 }
 
 impl ShardState {
-    pub(super) fn open_bank(&self, bank: BankId) -> anyhow::Result<Bank> {
+    pub(super) async fn open_bank(&self, bank: BankId) -> anyhow::Result<Bank> {
         let config = load_config(&self.directory.get_bank_config_path(bank))?;
         let local_address = self.options.selection.get_local_address(bank);
         let bank = Bank::open(&ClientConfig {
@@ -60,6 +60,7 @@ impl ShardState {
                 .or(config.proxy),
             ..config
         })?;
+        let bank = bank.select_task(self.workload.tasks.get_name()).await?;
         if self.workload.banks.update == UpdateKind::Repeating {
             bank.replace_prover(dishonest::prove_distinct_rows);
         }

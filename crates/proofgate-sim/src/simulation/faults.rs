@@ -96,7 +96,8 @@ pub(super) struct FaultInjector<'a> {
     cluster: &'a LocalCluster,
     workload: &'a Workload,
     follower: &'a RoundFollower,
-    recorder: &'a Recorder,
+    /// Those of all tasks.
+    recorders: Vec<&'a Recorder>,
     nodes: Mutex<BTreeMap<Principal, NodeFaults>>,
     /// The nodes of each fault that has started, by its index.
     injections: watch::Sender<BTreeMap<u32, Vec<Principal>>>,
@@ -111,18 +112,22 @@ impl<'a> FaultInjector<'a> {
         cluster: &'a LocalCluster,
         workload: &'a Workload,
         follower: &'a RoundFollower,
-        recorder: &'a Recorder,
+        recorders: Vec<&'a Recorder>,
     ) -> Self {
         Self {
             cluster,
             workload,
             follower,
-            recorder,
+            recorders,
             nodes: Mutex::default(),
             injections: watch::Sender::default(),
             blocked_links: Mutex::default(),
             pending_count: AtomicUsize::new(0),
         }
+    }
+
+    fn record_event(&self, event: EventKind) {
+        (self.recorders.iter()).for_each(|recorder| recorder.record_event(event.clone()));
     }
 
     pub fn has_pending_faults(&self) -> bool {
@@ -411,7 +416,7 @@ impl<'a> FaultInjector<'a> {
         }
         self.injections
             .send_modify(|injections| _ = injections.insert(index, nodes.to_vec()));
-        self.recorder.record_event(EventKind::Fault(history::Fault {
+        self.record_event(EventKind::Fault(history::Fault {
             index,
             action,
             nodes: nodes.iter().map(describe_node).collect(),
@@ -433,8 +438,7 @@ impl<'a> FaultInjector<'a> {
 
     /// Brings each node to the state that its remaining faults call for.
     fn heal_fault(&self, index: u32, nodes: &[Principal]) -> anyhow::Result<()> {
-        self.recorder
-            .record_event(EventKind::Recovery(history::Recovery { index }));
+        self.record_event(EventKind::Recovery(history::Recovery { index }));
         self.unblock_links(index);
         for &node in nodes {
             let mut all_faults = self.nodes.lock();

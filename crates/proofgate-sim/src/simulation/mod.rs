@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::Context;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use proofgate_checker::{EventKind, Failure, FailureKind, Resources};
 use proofgate_core::Principal;
@@ -26,9 +26,10 @@ use crate::{
     bank_process::{self, BankProcess},
     cluster::{Usage, UsageMeter},
     load::{Recorder, RoundDriver, describe_run},
-    workload::Workload,
+    workload::{Tasks, Workload},
 };
 
+const OPERATOR_HISTORY: &str = "operator.jsonl";
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The limit on starting the banks, on a node's recovery, and on asking for all answers again.
 const PHASE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -42,7 +43,7 @@ const TIMEOUT_PER_MILLION_COORDINATES: Duration = Duration::from_secs(150);
 pub struct SimulationOptions {
     /// The `proofgate` binary.
     pub binary: PathBuf,
-    /// Where to write the history.
+    /// Where to write the history. That of each later task gets its name as a further extension.
     pub history_path: Option<PathBuf>,
     /// An empty or absent directory that keeps the cluster's files and logs. By default they are deleted.
     pub keep_directory: Option<PathBuf>,
@@ -65,71 +66,89 @@ pub async fn simulate(
     };
     faults::prepare_cluster(&cluster, workload)?;
     cluster.start().await?;
-    let run_directory = cluster.get_directory().get_path().join("simulation");
-    fs::create_dir(&run_directory)?;
-    let mut history_paths = vec![run_directory.join("operator.jsonl")];
-    let recorder = Recorder::create(&history_paths[0])?;
-    let driver = RoundDriver::open(
+    let mut tasks = Vec::new();
+    for index in 0..workload.tasks.count {
+        tasks.push(TaskRun::open(&cluster, workload.to_task(index), index).await?);
+    }
+    let recorders = tasks.iter().map(|task| &task.recorder).collect();
+    let injector = FaultInjector::new(
+        &cluster,
         workload,
-        cluster.get_directory(),
-        describe_run(workload),
-        recorder.clone(),
+        tasks[0].driver.get_follower(),
+        recorders,
     );
-    let driver = timeout(PHASE_TIMEOUT, driver)
-        .await
-        .context("the cluster does not answer the operator")??;
-    let injector = FaultInjector::new(&cluster, workload, driver.get_follower(), &recorder);
-    let simulation = Simulation {
-        workload,
+    let simulations = Vec::from_iter(tasks.iter().zip(0..).map(|(task, index)| Simulation {
+        workload: &task.workload,
         cluster: &cluster,
-        driver: &driver,
-        injector,
-        recorder: &recorder,
-        run_directory,
+        driver: &task.driver,
+        injector: &injector,
+        recorder: &task.recorder,
+        run_directory: &task.directory,
+        task_index: index,
+        tasks: &workload.tasks,
         usage: Mutex::default(),
         bank_meters: Mutex::default(),
-    };
-    let mut banks = simulation.start_banks(options, &mut history_paths).await?;
+    }));
+    let mut banks = try_join_all(simulations.iter().map(|it| it.start_banks(options))).await?;
 
-    let result = simulation.run_rounds(&mut banks).await;
-    let is_product_error = recorder.record_client_error(&result);
-    let mut problems = Vec::from_iter(result.err().filter(|_| !is_product_error));
-    simulation.injector.end_stutters();
-    let is_rechecked = simulation.wait_for_recovery().await;
-    problems.extend(stop_banks(banks, is_rechecked).await.err());
+    let runs = simulations
+        .iter()
+        .zip(&mut banks)
+        .map(async |(simulation, banks)| {
+            let result = simulation.run_rounds(banks).await;
+            let is_product_error = simulation.recorder.record_client_error(&result);
+            Vec::from_iter(result.err().filter(|_| !is_product_error))
+        });
+    let mut problems = tokio::select! {
+        problems = join_all(runs) => problems,
+        never = injector.run_stutters() => match never {},
+    };
+    injector.end_stutters();
+    let is_rechecked = simulations[0].wait_for_recovery().await;
+    for (banks, problems) in banks.into_iter().zip(&mut problems) {
+        problems.extend(stop_banks(banks, is_rechecked).await.err());
+    }
     cluster.kill_nodes();
-    let exits = cluster.list_exits();
-    for exit in &exits {
-        let failure = Failure {
-            kind: FailureKind::NodeExit,
-            message: format!("{} exited by itself, with {}", exit.node, exit.status),
-        };
-        let time_s = exit.time.duration_since(UNIX_EPOCH)?.as_secs_f64();
-        recorder.record_event_at(time_s, EventKind::Failure(failure));
+    let mut reports = Vec::new();
+    for (simulation, problems) in simulations.into_iter().zip(problems) {
+        let name = simulation.workload.tasks.get_name().to_owned();
+        let mut report = simulation.check_history(options, problems).await?;
+        report.is_rechecked = Some(is_rechecked);
+        reports.push((name, report));
     }
-    recorder.record_event(EventKind::End);
-    problems.extend(simulation.scan_remaining_files().await.err());
-    recorder.flush_events()?;
-    if let Some(path) = &options.history_path {
-        concatenate_files(&history_paths, path)
-            .with_context(|| format!("cannot write {}", path.display()))?;
-    }
-    let mut report = tokio::task::spawn_blocking(move || {
-        report::read_histories(&history_paths).map(|events| SimulationReport::check_events(&events))
+    let (_, first) = reports.remove(0);
+    Ok(SimulationReport {
+        tasks: reports.into_iter().collect(),
+        ..first
     })
-    .await??;
-    problems
-        .iter()
-        .for_each(|problem| report.checks.invalidate(format!("{problem:#}")));
-    report.node_exits = exits
-        .iter()
-        .map(|exit| format!("{}: {}", exit.node, exit.status))
-        .collect();
-    report.is_rechecked = Some(is_rechecked);
-    for (round, (node_usage, bank_cpu_s)) in simulation.usage.into_inner() {
-        report.add_usage(round, node_usage, bank_cpu_s);
+}
+
+/// The operator of one task, and its files.
+struct TaskRun {
+    workload: Workload,
+    directory: PathBuf,
+    recorder: Recorder,
+    driver: RoundDriver,
+}
+
+impl TaskRun {
+    async fn open(cluster: &LocalCluster, workload: Workload, index: u32) -> anyhow::Result<Self> {
+        let mut directory = cluster.get_directory().get_path().join("simulation");
+        directory.extend((index > 0).then(|| workload.tasks.get_name()));
+        fs::create_dir(&directory)?;
+        let recorder = Recorder::create(&directory.join(OPERATOR_HISTORY))?;
+        let run = describe_run(&workload);
+        let driver = RoundDriver::open(&workload, cluster.get_directory(), run, recorder.clone());
+        let driver = timeout(PHASE_TIMEOUT, driver)
+            .await
+            .context("the cluster does not answer the operator")??;
+        Ok(Self {
+            workload,
+            directory,
+            recorder,
+            driver,
+        })
     }
-    Ok(report)
 }
 
 fn concatenate_files(sources: &[PathBuf], destination: &Path) -> std::io::Result<()> {
@@ -141,13 +160,17 @@ fn concatenate_files(sources: &[PathBuf], destination: &Path) -> std::io::Result
 
 type NodeUsage = BTreeMap<Principal, Usage>;
 
+/// The run of one task.
 struct Simulation<'a> {
     workload: &'a Workload,
     cluster: &'a LocalCluster,
     driver: &'a RoundDriver,
-    injector: FaultInjector<'a>,
+    injector: &'a FaultInjector<'a>,
     recorder: &'a Recorder,
-    run_directory: PathBuf,
+    run_directory: &'a Path,
+    task_index: u32,
+    /// All tasks of the cluster.
+    tasks: &'a Tasks,
     /// By round, what each node used, and the CPU time of the banks.
     usage: Mutex<BTreeMap<u64, (NodeUsage, f64)>>,
     bank_meters: Mutex<BTreeMap<u32, UsageMeter>>,
@@ -159,23 +182,69 @@ impl Simulation<'_> {
             + TIMEOUT_PER_MILLION_COORDINATES.mul_f64(self.workload.round.dimension as f64 / 1e6)
     }
 
+    fn get_shard_path(&self, index: u32) -> PathBuf {
+        self.run_directory.join(format!("shard-{index}.jsonl"))
+    }
+
+    /// Ends the history once the nodes are stopped, and checks it. Each of `problems` makes the run invalid.
+    async fn check_history(
+        self,
+        options: &SimulationOptions,
+        mut problems: Vec<anyhow::Error>,
+    ) -> anyhow::Result<SimulationReport> {
+        let (exits, recorder) = (self.cluster.list_exits(), self.recorder);
+        for exit in &exits {
+            let failure = Failure {
+                kind: FailureKind::NodeExit,
+                message: format!("{} exited by itself, with {}", exit.node, exit.status),
+            };
+            let time_s = exit.time.duration_since(UNIX_EPOCH)?.as_secs_f64();
+            recorder.record_event_at(time_s, EventKind::Failure(failure));
+        }
+        recorder.record_event(EventKind::End);
+        problems.extend(self.scan_remaining_files().await.err());
+        recorder.flush_events()?;
+        let mut history_paths = vec![self.run_directory.join(OPERATOR_HISTORY)];
+        history_paths
+            .extend((0..self.workload.get_process_count()).map(|it| self.get_shard_path(it)));
+        if let Some(mut path) = options.history_path.clone() {
+            if self.task_index > 0 {
+                path.add_extension(self.workload.tasks.get_name());
+            }
+            concatenate_files(&history_paths, &path)
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        let mut report = tokio::task::spawn_blocking(move || {
+            report::read_histories(&history_paths)
+                .map(|events| SimulationReport::check_events(&events))
+        })
+        .await??;
+        problems
+            .iter()
+            .for_each(|problem| report.checks.invalidate(format!("{problem:#}")));
+        report.node_exits = exits
+            .iter()
+            .map(|exit| format!("{}: {}", exit.node, exit.status))
+            .collect();
+        for (round, (node_usage, bank_cpu_s)) in self.usage.into_inner() {
+            report.add_usage(round, node_usage, bank_cpu_s);
+        }
+        Ok(report)
+    }
+
     /// Returns whether there is no leader, and the faults explain it.
     async fn is_outage_expected(&self) -> bool {
         self.injector.may_lack_majority() && self.cluster.find_leader().await.is_none()
     }
 
-    async fn start_banks(
-        &self,
-        options: &SimulationOptions,
-        history_paths: &mut Vec<PathBuf>,
-    ) -> anyhow::Result<Vec<BankProcess>> {
+    async fn start_banks(&self, options: &SimulationOptions) -> anyhow::Result<Vec<BankProcess>> {
         let workload_path = self.run_directory.join("workload.toml");
         fs::write(&workload_path, toml::to_string(self.workload)?)?;
         let process_count = self.workload.get_process_count();
         let thread_count = bank_process::count_proving_threads(process_count);
         let mut banks = Vec::new();
         for index in 0..process_count {
-            let history_path = self.run_directory.join(format!("shard-{index}.jsonl"));
+            let history_path = self.get_shard_path(index);
             let mut command = Command::new(&options.binary);
             command
                 .arg("load")
@@ -193,10 +262,9 @@ impl Simulation<'_> {
             command.args(options.is_download_forced.then_some("--download-model"));
             banks.push(BankProcess::spawn(
                 command,
-                process_count,
+                process_count * self.tasks.count,
                 history_path.with_extension("log"),
             )?);
-            history_paths.push(history_path);
         }
         let startup = timeout(
             self.get_phase_timeout(),
@@ -210,6 +278,7 @@ impl Simulation<'_> {
 
     /// Returns once the rounds and the faults are over, or the cluster has stalled.
     async fn run_rounds(&self, banks: &mut [BankProcess]) -> anyhow::Result<()> {
+        sleep(Duration::from_secs_f64(self.tasks.stagger_s) * self.task_index).await;
         let meters = banks.iter().map(|it| (it.get_pid(), UsageMeter::default()));
         self.bank_meters.lock().extend(meters);
         self.take_bank_cpu_s();
@@ -224,7 +293,12 @@ impl Simulation<'_> {
             let run = async {
                 tokio::try_join!(
                     self.driver.run_rounds(),
-                    self.injector.run_faults(),
+                    async {
+                        match self.task_index {
+                            0 => self.injector.run_faults().await,
+                            _ => Ok(()),
+                        }
+                    },
                     self.measure_rounds(),
                     banks
                 )
@@ -248,10 +322,9 @@ impl Simulation<'_> {
             std::future::pending().await
         };
         tokio::select! {
-                    result = service => result,
-                    result = scans => result,
-        never = self.injector.run_stutters() => match never {},
-                }
+            result = service => result,
+            result = scans => result,
+        }
     }
 
     /// Returns once no round has opened or ended for too long, and no fault is still to be healed.
@@ -291,6 +364,10 @@ impl Simulation<'_> {
     }
 
     fn record_usage(&self, round_index: u32) {
+        // The nodes' usage belongs to no single task.
+        if self.tasks.count > 1 {
+            return;
+        }
         let (round, usage) = (round_index.into(), self.cluster.take_usage());
         let service_cpu_s = usage.values().map(|usage| usage.cpu_s).sum();
         let service_peak_rss_bytes = usage

@@ -31,6 +31,9 @@ pub struct SimulationReport {
     pub node_usage: BTreeMap<u64, BTreeMap<Principal, Usage>>,
     /// By round, the CPU time per update.
     pub cpu_per_update: BTreeMap<u64, CpuPerUpdate>,
+    /// The report of each task but the first, by name.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub tasks: BTreeMap<String, SimulationReport>,
 }
 
 /// The CPU time of a round, divided by the number of its submissions.
@@ -55,6 +58,11 @@ pub struct CpuPerUpdate {
 }
 
 impl SimulationReport {
+    /// Returns whether the run of every task is valid, and has kept every promise.
+    pub fn is_success(&self) -> bool {
+        self.checks.is_success() && self.tasks.values().all(Self::is_success)
+    }
+
     pub(super) fn add_usage(
         &mut self,
         round: u64,
@@ -215,6 +223,7 @@ impl fmt::Display for SimulationReport {
             } else {
                 "invalid"
             }
-        )
+        )?;
+        (self.tasks.iter()).try_for_each(|(name, task)| write!(formatter, "\ntask {name}:\n{task}"))
     }
 }

@@ -11,7 +11,7 @@ mod validation;
 use std::{path::Path, time::Duration};
 
 use proofgate_checker::{Behavior, FaultAction, OutageKind, UpdateKind};
-use proofgate_core::{Principal, Role, RoundSettings};
+use proofgate_core::{DEFAULT_TASK_NAME, Principal, Role, RoundSettings};
 use proofgate_model::{StepBits, TrainingSettings};
 use proofgate_proto::{FileError, read_toml};
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,9 @@ pub struct Workload {
     /// The number of rounds.
     #[serde(default = "get_one")]
     pub rounds: u32,
+    /// The tasks that run those rounds.
+    #[serde(default)]
+    pub tasks: Tasks,
     /// The service nodes.
     #[serde(default)]
     pub cluster: Topology,
@@ -51,6 +54,51 @@ pub struct Workload {
     /// The faults.
     #[serde(default, rename = "fault", skip_serializing_if = "Vec::is_empty")]
     pub faults: Vec<Fault>,
+}
+
+/// The tasks of a workload. Each has all banks, and its own updates, roles and history.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tasks {
+    /// The name of the first one, unless that is the default task.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// The number that a simulation runs at once. The faults follow the rounds of the first.
+    pub count: u32,
+    /// The time from the first round of one task to that of the next.
+    pub stagger_s: f64,
+}
+
+impl Default for Tasks {
+    fn default() -> Self {
+        Self {
+            name: None,
+            count: 1,
+            stagger_s: 0.0,
+        }
+    }
+}
+
+impl Tasks {
+    /// Returns the name of the first task.
+    pub fn get_name(&self) -> &str {
+        self.name.as_deref().unwrap_or(DEFAULT_TASK_NAME)
+    }
+}
+
+impl Workload {
+    /// Returns the workload of the task with `index`, from 0.
+    pub fn to_task(&self, index: u32) -> Self {
+        let name = (index > 0).then(|| format!("task-{}", index + 1));
+        Self {
+            seed: self.seed.wrapping_add(index.into()),
+            tasks: Tasks {
+                name: name.or(self.tasks.name.clone()),
+                ..Tasks::default()
+            },
+            ..self.clone()
+        }
+    }
 }
 
 /// The number of nodes in each role.

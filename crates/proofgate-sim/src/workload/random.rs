@@ -109,6 +109,7 @@ impl Workload {
         let mut workload = Self {
             seed: seed.into(),
             rounds,
+            tasks: Default::default(),
             cluster,
             round: Round {
                 dimension,

@@ -81,6 +81,8 @@ impl Workload {
             retries,
             ..
         } = self;
+        check_range("tasks.count", self.tasks.count, 1..=32)?;
+        check_range("tasks.stagger_s", self.tasks.stagger_s, 0.0..=MAX_SECONDS)?;
         check_range("rounds", self.rounds, 1..=1_000_000)?;
         cluster.validate()?;
         check_range(

@@ -74,10 +74,7 @@ fn publish_report(report: &SimulationReport, path: Option<&Path>) -> anyhow::Res
         write_file(path, &(serde_json::to_string_pretty(report)? + "\n"))?;
     }
     print_line(report)?;
-    ensure!(
-        report.checks.is_success(),
-        "the run is invalid or broke a promise"
-    );
+    ensure!(report.is_success(), "the run is invalid or broke a promise");
     Ok(())
 }
 
