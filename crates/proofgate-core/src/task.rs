@@ -10,7 +10,7 @@ const MAX_NAME_BYTES: usize = 64;
 const NONCE_BYTES: usize = 16;
 
 /// A task other than the default one. Neither its id nor its name is ever reused.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct NamedTask {
     /// The id: a random nonce, a hash that binds it to the cluster and the name, and a committee's version. Only the
     /// members of the task and the nodes know it.

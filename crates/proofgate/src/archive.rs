@@ -6,9 +6,11 @@
 mod contents;
 mod follower;
 mod store;
+mod tasks;
 mod verify;
 mod writer;
 
 pub use contents::Archive;
 pub use follower::ArchiveOptions;
+pub use tasks::{list_created_tasks, select_tasks};
 pub use verify::{VerifyOptions, read_archived_bundle};

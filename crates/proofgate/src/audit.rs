@@ -140,9 +140,15 @@ impl AuditCommand {
                 let client = client.apply_bank_default();
                 let bundle = match archive {
                     Some(location) => {
-                        client.refuse_task()?;
                         let consortium = load_consortium(&client.load_config()?.consortium)?;
-                        read_archived_bundle(&consortium, &location, round, proofs).await?
+                        read_archived_bundle(
+                            consortium,
+                            &location,
+                            client.task.as_deref(),
+                            round,
+                            proofs,
+                        )
+                        .await?
                     }
                     None => {
                         (client

@@ -70,12 +70,6 @@ impl ClientOptions {
         Ok(())
     }
 
-    /// Opens the session of a command that takes no `--task`.
-    pub fn open_session(&self) -> anyhow::Result<Session> {
-        self.refuse_task()?;
-        Ok(Session::open(&self.load_config()?)?)
-    }
-
     /// Opens a session of the task that `--task` names.
     pub async fn open_task_session(&self) -> anyhow::Result<Session> {
         let session = Session::open(&self.load_config()?)?;

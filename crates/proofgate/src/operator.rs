@@ -21,7 +21,7 @@ use proofgate_core::{
     state::{Operation, SignedProposal},
     text::restore_text,
 };
-use proofgate_proto::{load_consortium, read_toml, weights::WeightSummary};
+use proofgate_proto::{read_toml, weights::WeightSummary};
 
 use self::{
     actions::{Action, check_sites, parse_coordinator, read_bank_keys, read_registrations},
@@ -211,9 +211,11 @@ impl OperatorCommand {
                     Task(_) | Restore(_) | Evict { .. } | AddCoordinator { .. } => false,
                 }
             }
-            Self::Settings | Self::Roster { .. } | Self::Promotions { .. } | Self::Log { .. } => {
-                true
-            }
+            Self::Export { .. }
+            | Self::Settings
+            | Self::Roster { .. }
+            | Self::Promotions { .. }
+            | Self::Log { .. } => true,
             _ => false,
         }
     }
@@ -296,8 +298,7 @@ impl OperatorOptions {
                 }
             }
             OperatorCommand::Export { output } => {
-                let consortium = load_consortium(&self.client.load_config()?.consortium)?;
-                export_cluster(&operator, &consortium, &output).await
+                export_cluster(&operator, &output, self.client.task.is_none()).await
             }
         }
     }

@@ -1,20 +1,24 @@
 //! Exports whatever verifies in the directories of stopped nodes, and in an archive.
 
-use std::{collections::BTreeSet, path::PathBuf};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use clap::Args;
 use proofgate_client::RetainedData;
 use proofgate_core::{
-    Announcement, BlobRef, Certificate, Participants, history::BankSet, recovery::Salvage,
+    Announcement, BlobRef, Certificate, Consortium, NamedTask, Participants, history::BankSet,
+    recovery::Salvage,
 };
 use proofgate_node::SalvagedFiles;
 use proofgate_proto::load_consortium;
 use proofgate_transport::Identity;
 
 use crate::{
-    archive::Archive,
+    archive::{Archive, list_created_tasks, select_tasks},
     export::{ExportDirectory, ExportWriter, Source, report_omissions},
     identity::IdentityOption,
     output::print_line,
@@ -31,6 +35,9 @@ pub struct SalvageOptions {
     /// Also take the model after this round from the archive; repeatable
     #[arg(long = "round", value_name = "ROUND", requires = "archive")]
     rounds: Vec<u64>,
+    /// Take only this task, to which --round then applies [default: all tasks]
+    #[arg(long, value_name = "NAME")]
+    task: Option<String>,
     /// The directory to write. An earlier export of the cluster in it is extended
     #[arg(long, value_name = "DIRECTORY")]
     output: PathBuf,
@@ -51,18 +58,44 @@ impl SalvageOptions {
         let identity = (!self.unsigned).then(|| Identity::load(&self.identity.identity_directory));
         let identity = (identity.transpose())
             .context("cannot load the operator's identity; pass --identity or --unsigned")?;
-        let mut stored = SalvagedFiles::read(&consortium, &self.directories).await?;
-        let mut archive = None;
+        let stored = SalvagedFiles::read(&consortium, &self.directories).await?;
+        let mut tasks = BTreeSet::from_iter(list_created_tasks(&consortium, &stored.transcripts));
         if let Some(location) = &self.archive {
-            let opened = archive.insert(Archive::open(location, &consortium, false).await?);
-            stored.transcripts.extend(opened.read_transcripts().await?);
+            tasks.extend(Archive::list_tasks(location, &consortium).await?);
         }
-        let writer = ExportWriter::open(&consortium, identity.as_ref(), &self.output)?;
+        let (consortium, tasks) = select_tasks(consortium, tasks, self.task.as_deref())?;
+        let sources = Sources {
+            stored: &stored,
+            identity: identity.as_ref(),
+        };
+        let gaps = self
+            .salvage_task(&consortium, sources, &self.output, &self.rounds, tasks)
+            .await?;
+        report_omissions(&gaps, "run the command again with any further directory")
+    }
+
+    /// Exports the task of `consortium` to `path`, with the models of `rounds` and with `tasks`. Returns what it lacks.
+    async fn salvage_task(
+        &self,
+        consortium: &Consortium,
+        sources @ Sources { stored, identity }: Sources<'_>,
+        path: &Path,
+        rounds: &[u64],
+        mut tasks: Vec<NamedTask>,
+    ) -> anyhow::Result<Vec<String>> {
+        let (mut transcripts, mut archive) = (stored.transcripts.clone(), None);
+        if let Some(location) = &self.archive {
+            // The directories may have a task that the archive lacks.
+            let may_be_empty = consortium.task.is_some();
+            let opened = archive.insert(Archive::open(location, consortium, may_be_empty).await?);
+            transcripts.extend(opened.read_transcripts().await?);
+        }
+        let mut writer = ExportWriter::open(consortium, identity, path)?;
         writer.check_previous_export()?;
-        stored.transcripts.push(writer.to_transcript());
-        let salvage = Salvage::merge_transcripts(&consortium, &stored.transcripts);
+        transcripts.push(writer.to_transcript());
+        let salvage = Salvage::merge_transcripts(consortium, &transcripts);
         let mut gaps = Vec::from_iter(salvage.gaps.iter().map(ToString::to_string));
-        gaps.extend(stored.list_gaps(salvage.state.certificates.len() as u64));
+        gaps.extend(stored.list_gaps(consortium.task, salvage.state.certificates.len() as u64));
         ensure!(
             !(salvage.state.certificates.is_empty()
                 && salvage.state.operator_chain.get_orders().is_empty()
@@ -70,8 +103,29 @@ impl SalvageOptions {
             "no certificate and no order in the directories verifies against {}",
             self.consortium.display()
         );
+        let chain = &salvage.state.operator_chain;
+        ensure!(
+            consortium.task.is_none() || chain.find_task().is_some(),
+            "no directory has the orders up to the creation of the task"
+        );
+        // A log also holds orders that were refused.
+        let missing = chain.describe_missing_tasks(&[]);
+        tasks.retain(|task| chain.describe_missing_tasks(std::slice::from_ref(task)) != missing);
+        let mut task_gaps = Vec::new();
+        for task in &tasks {
+            let consortium = consortium.to_task(task.id);
+            let export = async |path: &Path| {
+                Box::pin(self.salvage_task(&consortium, sources, path, &[], Vec::new())).await
+            };
+            task_gaps.extend(writer.add_task(task, &mut gaps, export).await);
+        }
+        task_gaps.extend(
+            chain
+                .describe_missing_tasks(&writer.tasks)
+                .filter(|_| self.task.is_none()),
+        );
         let mut blobs = BTreeSet::from_iter(stored.list_blobs());
-        for &round in &self.rounds {
+        for &round in rounds {
             let state = match round {
                 0 => salvage.state.operator_chain.find_initial_model(),
                 _ => (salvage.state.get_certificate(round)).map(|it| it.statement.state),
@@ -83,7 +137,7 @@ impl SalvageOptions {
         let mut retained = RetainedData::from_salvage(&salvage, blobs);
         writer.complete_administration(&mut retained);
 
-        let mut files = writer.start_rounds(StoredData(&stored, archive.as_ref()));
+        let mut files = writer.start_rounds(StoredData(stored, archive.as_ref()));
         let mut omissions = BTreeSet::from_iter(files.export_rounds(&retained).await?);
         // A model needs no announcement, and one that has expired is as good as any.
         let mut due_rounds = Vec::new();
@@ -116,10 +170,17 @@ impl SalvageOptions {
             listing,
             [&gaps[..], std::slice::from_ref(&unconfirmed)].concat(),
         )?;
-        write_unlinked_model(&stored, &salvage.unlinked, writer.directory)?;
+        write_unlinked_model(stored, &salvage.unlinked, writer.directory)?;
         print_line(format_args!("not checked: {unconfirmed}"))?;
-        report_omissions(&gaps, "run the command again with any further directory")
+        Ok([gaps, task_gaps].concat())
     }
+}
+
+/// What the exports of all tasks share.
+#[derive(Clone, Copy)]
+struct Sources<'a> {
+    stored: &'a SalvagedFiles,
+    identity: Option<&'a Identity>,
 }
 
 /// Writes the latest stored model of the `unlinked` certificates, if there is one.

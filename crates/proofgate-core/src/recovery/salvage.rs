@@ -48,7 +48,8 @@ pub enum Gap {
 }
 
 impl Salvage {
-    /// Merges `transcripts`. Each of their lists may have gaps and invalid entries.
+    /// Merges the statements of the task of `consortium`. Each list in `transcripts` may have gaps, invalid entries and
+    /// those of other tasks, whose orders are sealed in the result.
     pub fn merge_transcripts(consortium: &Consortium, transcripts: &[Transcript]) -> Self {
         let changes = (transcripts
             .iter()
@@ -102,7 +103,7 @@ impl Salvage {
             break;
         }
 
-        let state = ClusterState::restore(consortium, &[&merged]);
+        let state = ClusterState::restore_view(consortium, &[&merged]);
         let (ordered, unordered): (Vec<_>, Vec<_>) = merged.announcements.iter().partition(|it| {
             (it.statement.operator_chain).is_none_or(|head| state.operator_chain.has_head(head))
         });
@@ -152,7 +153,7 @@ fn verify_certificates(
     verified.collect()
 }
 
-/// Returns the best chain, and whether its next order is damaged, or a valid one follows one that no transcript has. `known` has the committees
+/// Returns the best chain, and whether its next order is damaged or sealed, or a valid one follows one that no transcript has. `known` has the committees
 /// and the announcements, which choose among forks.
 fn link_orders(
     consortium: &Consortium,
@@ -180,7 +181,8 @@ fn link_orders(
         orders: orders.to_vec(),
         ..Transcript::default()
     }));
-    let state = ClusterState::restore(consortium, &Vec::from_iter(latest.iter().chain([known])));
+    let state =
+        ClusterState::restore_view(consortium, &Vec::from_iter(latest.iter().chain([known])));
     let (mut chain, loose) = (state.operator_chain, tails.concat());
     // A later order with the same predecessor has replaced one that was refused.
     while let Some(next) = loose.iter().rev().find(|&order| {
@@ -196,10 +198,12 @@ fn link_orders(
     let has_unlinked = loose.iter().any(|order| {
         let previous = order.statement.previous;
         let is_evidence = match chain.verify(order) {
-            Ok(()) => !held.contains(&previous) && !chain.has_head(previous),
-            Err(_) => previous == chain.get_head(),
+            Ok(()) if !(order.statement.operation).is_sealed_for(consortium.get_task_id()) => {
+                !held.contains(&previous) && !chain.has_head(previous)
+            }
+            _ => previous == chain.get_head(),
         };
         is_evidence && order.statement.cluster_id == consortium.cluster_id
     });
-    (chain.get_orders().to_vec(), has_unlinked)
+    (chain.list_public_orders(), has_unlinked)
 }

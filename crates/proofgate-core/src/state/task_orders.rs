@@ -201,6 +201,20 @@ impl OperatorChain {
             .filter_map(|order| order.statement.find_created_task())
     }
 
+    /// Describes the sealed orders of a default task's chain that belong to none of `tasks`, if there are any.
+    pub fn describe_missing_tasks(&self, tasks: &[NamedTask]) -> Option<String> {
+        let operations = self
+            .orders
+            .iter()
+            .map(|it| it.statement.get_signed_operation());
+        let is_missing = |operation: &&Operation| {
+            matches!(operation, Operation::Sealed(_))
+                && !tasks.iter().any(|task| operation.is_sealed_for(task.id))
+        };
+        let count = operations.filter(is_missing).count();
+        (count > 0 && self.task.is_none()).then(|| format!("the further tasks of {count} orders"))
+    }
+
     /// Returns whether an order has finished the task whose view this is.
     pub fn is_task_finished(&self) -> bool {
         self.task.is_some()

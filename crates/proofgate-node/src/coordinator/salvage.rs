@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use proofgate_core::{
-    BlobRef, Consortium, Digest, Header,
+    BlobRef, Consortium, Digest, Header, TaskId,
     signer::Record,
     state::{ClusterState, Transcript},
 };
@@ -26,23 +26,23 @@ use super::{
 };
 use crate::raft::{LogExtent, decode_restart, salvage_log};
 
-/// The levels of subdirectories that are searched: enough for `nodes/coordinator-1/data/raft`.
-const MAX_DEPTH: usize = 4;
+/// The levels of subdirectories that are searched: enough for `nodes/coordinator-1/data/tasks/ID/blobs`.
+const MAX_DEPTH: usize = 6;
 /// A read error costs this many bytes of a file.
 const BLOCK_BYTES: usize = 4_096;
 
 /// The contents of any data directories and identity directories.
 #[derive(Default)]
 pub struct SalvagedFiles {
-    /// The statements of each file. None of them is verified.
+    /// The statements of each file and task. None of them is verified.
     pub transcripts: Vec<Transcript>,
     /// The files that are named by each hash, whatever their extension.
     blob_paths: BTreeMap<Digest, Vec<PathBuf>>,
     proofs: ProofIndex,
     /// The directory of each log, and its extent.
     logs: Vec<(PathBuf, LogExtent)>,
-    /// The latest round after which a file of bodies or of the history is named, and that file.
-    latest_round_file: Option<(u64, PathBuf)>,
+    /// By task, the latest round after which a file of bodies or of the history is named, and that file.
+    latest_round_files: BTreeMap<Option<TaskId>, Option<(u64, PathBuf)>>,
 }
 
 impl SalvagedFiles {
@@ -67,6 +67,10 @@ impl SalvagedFiles {
                 directory.display()
             );
         }
+        let tasks = (salvaged.transcripts.iter_mut())
+            .flat_map(|it| std::mem::take(&mut it.tasks).into_values());
+        let tasks = Vec::from_iter(tasks);
+        salvaged.transcripts.extend(tasks);
         Ok(salvaged)
     }
 
@@ -74,7 +78,9 @@ impl SalvagedFiles {
     async fn add_file(&mut self, consortium: &Consortium, path: &Path) -> anyhow::Result<bool> {
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         let skip_checksum = |bytes: Bytes| bytes.slice(size_of::<Digest>().min(bytes.len())..);
-        let transcript = match &*name {
+        // The records of a further task have its id as their extension.
+        let task_record = (name.split_once('.')).filter(|(_, id)| id.parse::<Digest>().is_ok());
+        let transcript = match task_record.map_or(&*name, |(record, _)| record) {
             // One read covers both files.
             "snapshot" if path.with_file_name("log").exists() => return Ok(true),
             "log" | "snapshot" => {
@@ -94,11 +100,11 @@ impl SalvagedFiles {
                 return Ok(true);
             }
             SUSPENSION_FILE_NAME => {
-                decode_suspended_state(read_readable_blocks(path)?)?.to_transcript(false)
+                decode_suspended_state(read_readable_blocks(path)?)?.to_cluster_transcript(false)
             }
             "restart" => {
                 let restart = decode_restart(skip_checksum(read_readable_blocks(path)?))?;
-                ClusterState::decode(restart.state)?.to_transcript(false)
+                ClusterState::decode(restart.state)?.to_cluster_transcript(false)
             }
             ORDER_FILE_NAME => {
                 let record = decode_order_record(&skip_checksum(read_readable_blocks(path)?))?;
@@ -114,7 +120,12 @@ impl SalvagedFiles {
                     if is_segment || path.parent().is_some_and(|it| it.ends_with("history")) {
                         let round = name.split('-').next().and_then(|it| it.parse().ok());
                         let found = round.map(|round| (round, path.to_owned()));
-                        self.latest_round_file = self.latest_round_file.take().max(found);
+                        // They are in `bodies/ID` and in `tasks/ID/history`.
+                        let mut directories = path.ancestors().skip(1).take(2);
+                        let task =
+                            directories.find_map(|it| it.file_name()?.to_str()?.parse().ok());
+                        let latest = self.latest_round_files.entry(task).or_default();
+                        *latest = latest.take().max(found);
                     }
                     return Ok(is_segment);
                 };
@@ -129,8 +140,8 @@ impl SalvagedFiles {
         Ok(true)
     }
 
-    /// Describes what the files themselves show to be missing from an export that ends with `ended_round`.
-    pub fn list_gaps(&self, ended_round: u64) -> Vec<String> {
+    /// Describes what the files themselves show to be missing from an export of `task` that ends with `ended_round`.
+    pub fn list_gaps(&self, task: Option<TaskId>, ended_round: u64) -> Vec<String> {
         // A log that was set aside is older than the one in `raft`, whatever is left of that.
         let intact = (self.logs.iter())
             .filter(|(directory, log)| !log.is_damaged && directory.ends_with("raft"));
@@ -144,7 +155,7 @@ impl SalvagedFiles {
                 )
             });
         // A round opens only after the previous one is certified.
-        let later = (self.latest_round_file.iter())
+        let later = (self.latest_round_files.get(&task).into_iter().flatten())
             .filter(|(round, _)| *round > ended_round + 1)
             .map(|(round, path)| {
                 format!(

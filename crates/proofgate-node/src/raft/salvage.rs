@@ -47,7 +47,7 @@ pub(crate) async fn salvage_log(
             // No entry applies to a state with a gap in its certificates, but its statements verify by themselves.
             Ok((_, StoredState::Current(state), Err(error))) => {
                 tracing::warn!("cannot read {error}");
-                transcripts.push(state.to_transcript(false));
+                transcripts.push(state.to_cluster_transcript(false));
                 None
             }
             decoded => decoded.ok().map(|(meta, state, _)| (meta, state)),
@@ -58,7 +58,7 @@ pub(crate) async fn salvage_log(
     }
     let mut state_machine = StateMachine::new(SnapshotStore::new(directory), consortium, stored);
     let applied = state_machine.applied.clone();
-    transcripts.push(applied.read().to_transcript(false));
+    transcripts.push(applied.read().to_cluster_transcript(false));
     let first_index = state_machine
         .get_meta()
         .last_log_id
@@ -73,7 +73,9 @@ pub(crate) async fn salvage_log(
     // The replay may stall at a damaged or missing entry, but certificates and orders verify by themselves.
     let mut unapplied = Transcript::default();
     for entry in entries.values() {
-        let EntryPayload::Normal(CommandBatch::Current(commands)) = &entry.payload else {
+        let EntryPayload::Normal(CommandBatch::Current(commands) | CommandBatch::Task(_, commands)) =
+            &entry.payload
+        else {
             continue;
         };
         for command in commands {
@@ -101,7 +103,7 @@ pub(crate) async fn salvage_log(
             directory.display()
         );
     }
-    transcripts.extend([applied.read().to_transcript(false), unapplied]);
+    transcripts.extend([applied.read().to_cluster_transcript(false), unapplied]);
     let extent = LogExtent {
         end: (applied.read().get_epoch(), end_index.max(first_index)),
         is_damaged: is_snapshot_damaged || !is_complete,

@@ -86,20 +86,20 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// Lists the objects of the task of `consortium` under `location`. A reader fails if there are none.
+    /// Lists the objects of the task of `consortium` under `location`. It fails if there are none, unless it `may_be_empty`.
     pub async fn open(
         location: &str,
         consortium: &Consortium,
-        is_writer: bool,
+        may_be_empty: bool,
     ) -> anyhow::Result<Self> {
         let mut archive = Self {
-            store: Store::open(location, Digest(consortium.get_task_id().0))?,
+            store: Store::open(location, &consortium.get_task_id().to_string())?,
             keys: BTreeSet::new(),
             damaged_keys: BTreeSet::new(),
         };
         archive.list_keys().await?;
         ensure!(
-            is_writer || !archive.keys.is_empty(),
+            may_be_empty || !archive.keys.is_empty(),
             "{} holds no object; expected the location and the consortium.toml with which it was written",
             archive.store.location
         );

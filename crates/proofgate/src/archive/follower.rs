@@ -1,15 +1,25 @@
 //! The command that brings an archive up to date, once or after every round and order.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
     net::SocketAddr,
+    sync::Arc,
     time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::ensure;
 use clap::Args;
-use prometheus_client::{metrics::gauge::Gauge, registry::Registry};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use prometheus_client::{
+    collector::Collector,
+    encoding::DescriptorEncoder,
+    metrics::{MetricType, gauge::Gauge},
+    registry::Registry,
+};
 use proofgate_client::{Error, Operator};
-use proofgate_proto::load_consortium;
+use proofgate_core::DEFAULT_TASK_NAME;
 use tokio::time::{sleep, timeout};
 
 use super::{contents::describe_gap, writer::ArchiveWriter};
@@ -28,7 +38,7 @@ pub struct ArchiveOptions {
     /// Keep running, and add each round and each order
     #[arg(long)]
     follow: bool,
-    /// Missing data of earlier rounds is no gap, such as that of rounds which expired before the archive began
+    /// Missing data of earlier rounds is no gap, such as that of rounds which expired before the archive began. It applies to the default task, or to --task
     #[arg(long = "since", value_name = "ROUND", default_value_t = 1)]
     first_round: u64,
     /// Serve /metrics at this address, such as 127.0.0.1:9190
@@ -38,7 +48,7 @@ pub struct ArchiveOptions {
     client: ClientOptions,
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 struct Metrics {
     round: Gauge,
     lag_rounds: Gauge,
@@ -46,72 +56,163 @@ struct Metrics {
     gap: Gauge,
 }
 
-impl Metrics {
-    fn create_registry(&self) -> Registry {
-        let mut registry = Registry::with_prefix("proofgate_archive");
-        for (name, help, gauge) in [
-            ("round", "The latest archived round", &self.round),
+/// The metrics of each task, by name. Clones share them.
+#[derive(Clone, Debug, Default)]
+struct TaskMetrics(Arc<Mutex<BTreeMap<Option<String>, Arc<Metrics>>>>);
+
+impl Collector for TaskMetrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        type Selector = fn(&Metrics) -> &Gauge;
+        let gauges: [(_, _, Selector); _] = [
+            ("round", "The latest archived round", |it| &it.round),
             (
                 "lag_rounds",
                 "Ended rounds that are not archived yet",
-                &self.lag_rounds,
+                |it| &it.lag_rounds,
             ),
             (
                 "current_timestamp_seconds",
                 "When the archive last had every round and order that a majority confirmed",
-                &self.current_time,
+                |it| &it.current_time,
             ),
             (
                 "gap",
                 "1 if the archive lacks data of an archived round",
-                &self.gap,
+                |it| &it.gap,
             ),
-        ] {
-            registry.register(name, help, gauge.clone());
+        ];
+        for (name, help, select) in gauges {
+            let mut family = encoder.encode_descriptor(name, help, None, MetricType::Gauge)?;
+            for (task, metrics) in self.0.lock().iter() {
+                let value = &select(metrics).get();
+                match task {
+                    Some(task) => family
+                        .encode_family(&[("task", &**task)])?
+                        .encode_gauge(value)?,
+                    None => family.encode_gauge(value)?,
+                }
+            }
         }
-        registry
+        Ok(())
     }
 }
 
 impl ArchiveOptions {
     pub async fn run(self) -> anyhow::Result<()> {
-        let operator = Operator::from_session(self.client.open_session()?)?;
-        let consortium = load_consortium(&self.client.load_config()?.consortium)?;
-        let metrics = Metrics::default();
+        let operator = Operator::from_session(self.client.open_task_session().await?)?;
+        let (metrics, mut registry) = (
+            TaskMetrics::default(),
+            Registry::with_prefix("proofgate_archive"),
+        );
+        metrics
+            .0
+            .lock()
+            .insert(get_task_name(&operator), Arc::default());
+        registry.register_collector(Box::new(metrics.clone()));
         let write = async {
-            let mut writer = ArchiveWriter::open(&operator, &consortium, &self.location).await?;
-            if self.follow {
-                return self.follow_cluster(&operator, writer, &metrics).await;
+            let writer = ArchiveWriter::open(operator, &self.location).await?;
+            match self.follow {
+                true => self.follow_tasks(writer, &metrics).await,
+                false => self.update_tasks(writer).await,
             }
-            writer.update_archive().await?;
-            print_progress(&writer)?;
-            let unconfirmed = writer.data.quorum_error.as_ref().map(|error| {
-                format!("any later round or order: no majority has confirmed that there is none ({error})")
-            });
-            let gaps = Vec::from_iter(self.list_gaps(&writer).into_iter().chain(unconfirmed));
-            ensure!(
-                gaps.is_empty(),
-                "the archive lacks:\n- {}",
-                gaps.join("\n- ")
-            );
-            Ok(())
         };
         let Some(address) = self.monitor_address else {
             return write.await;
         };
         tokio::select! {
             result = write => result,
-            result = proofgate_node::serve_metrics(address, metrics.create_registry()) => result,
+            result = proofgate_node::serve_metrics(address, registry) => result,
+        }
+    }
+
+    /// Opens the further tasks that this key may read and that are not `known`, unless `--task` selects one.
+    async fn open_new_tasks(
+        &self,
+        operator: &Operator,
+        known: &BTreeSet<String>,
+    ) -> anyhow::Result<Vec<ArchiveWriter>> {
+        let mut writers = Vec::new();
+        if self.client.task.is_none() {
+            for task in operator.get_session().list_tasks().await? {
+                if task.name != DEFAULT_TASK_NAME && !known.contains(&task.name) {
+                    let operator = operator.select_task(&task.name).await?;
+                    writers.push(ArchiveWriter::open(operator, &self.location).await?);
+                }
+            }
+        }
+        Ok(writers)
+    }
+
+    /// Updates each task once, and fails if anything is missing.
+    async fn update_tasks(&self, mut writer: ArchiveWriter) -> anyhow::Result<()> {
+        let update_task = async |writer: &mut ArchiveWriter| {
+            writer.update_archive().await?;
+            print_progress(writer)?;
+            let unconfirmed = writer.data.quorum_error.as_ref().map(|error| {
+                format!("any later round or order: no majority has confirmed that there is none ({error})")
+            });
+            anyhow::Ok(Vec::from_iter(
+                self.list_gaps(writer).into_iter().chain(unconfirmed),
+            ))
+        };
+        let mut gaps = update_task(&mut writer).await?;
+        if writer.data.chain.describe_missing_tasks(&[]).is_some() {
+            match self
+                .open_new_tasks(&writer.operator, &BTreeSet::new())
+                .await
+            {
+                Ok(writers) => {
+                    for mut writer in writers {
+                        gaps.extend(update_task(&mut writer).await?);
+                    }
+                }
+                Err(error) => gaps.push(format!("the further tasks: {error:#}")),
+            }
+        }
+        ensure!(
+            gaps.is_empty(),
+            "the archive lacks:\n- {}",
+            gaps.join("\n- ")
+        );
+        Ok(())
+    }
+
+    /// Follows the task of `writer`, and each further one from its creation on. None waits for another.
+    async fn follow_tasks(
+        &self,
+        writer: ArchiveWriter,
+        metrics: &TaskMetrics,
+    ) -> anyhow::Result<()> {
+        let follow = |writer: ArchiveWriter| {
+            let name = get_task_name(&writer.operator);
+            self.follow_task(writer, metrics.0.lock().entry(name).or_default().clone())
+        };
+        let (operator, mut known) = (writer.operator.to_cluster(), BTreeSet::new());
+        let mut followers = FuturesUnordered::from_iter([follow(writer)]);
+        let mut delay = Duration::ZERO;
+        loop {
+            let opened = tokio::select! {
+                Some(result) = followers.next() => return result,
+                opened = sleep(delay).then(|()| self.open_new_tasks(&operator, &known)) => opened,
+            };
+            for writer in opened.unwrap_or_else(|error| {
+                tracing::warn!("cannot open the further tasks, and will retry: {error:#}");
+                Vec::new()
+            }) {
+                known.extend(get_task_name(&writer.operator));
+                followers.push(follow(writer));
+            }
+            delay = POLL_INTERVAL;
         }
     }
 
     /// Runs until the cluster refuses this key, or contradicts the archive. It outlasts any outage of the cluster or the store.
-    async fn follow_cluster(
+    async fn follow_task(
         &self,
-        operator: &Operator,
-        mut writer: ArchiveWriter<'_>,
-        metrics: &Metrics,
+        mut writer: ArchiveWriter,
+        metrics: Arc<Metrics>,
     ) -> anyhow::Result<()> {
+        let operator = writer.operator.clone();
         let (session, mut listed_at) = (operator.get_session(), Instant::now());
         let (mut is_current, mut reported_gaps) = (false, Vec::new());
         loop {
@@ -159,14 +260,18 @@ impl ArchiveOptions {
             }
             reported_gaps = gaps;
             let next = session.await_certificate(writer.archived_round + 1, None, None);
-            _ = timeout(POLL_INTERVAL, next).await;
+            if let Ok(Err(_)) = timeout(POLL_INTERVAL, next).await {
+                sleep(POLL_INTERVAL).await;
+            }
         }
     }
 
     fn list_gaps(&self, writer: &ArchiveWriter) -> Vec<String> {
-        let rounds = writer.incomplete_rounds.range(self.first_round..);
+        let task = get_task_name(&writer.operator).filter(|_| self.client.task.is_none());
+        let first_round = if task.is_some() { 1 } else { self.first_round };
+        let rounds = writer.incomplete_rounds.range(first_round..);
         let next_round = writer.archived_round + 1;
-        let skipped = (self.first_round > next_round).then(|| {
+        let skipped = (first_round > next_round).then(|| {
             format!(
                 "round {next_round}, so --since {} would hide gaps in rounds that have not ended",
                 self.first_round
@@ -176,8 +281,19 @@ impl ArchiveOptions {
             .chain(skipped)
             .chain(writer.failures.iter().cloned())
             .chain(writer.archive.describe_damage())
+            .map(|gap| {
+                task.as_ref()
+                    .map_or(gap.clone(), |name| format!("in the task {name}, {gap}"))
+            })
             .collect()
     }
+}
+
+fn get_task_name(operator: &Operator) -> Option<String> {
+    operator
+        .get_session()
+        .get_task()
+        .map(|task| task.name.clone())
 }
 
 fn print_progress(writer: &ArchiveWriter) -> anyhow::Result<()> {

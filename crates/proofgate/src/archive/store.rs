@@ -12,7 +12,7 @@ use object_store::{
     prefix::PrefixStore,
 };
 use proofgate_client::refuse_url;
-use proofgate_core::Digest;
+use proofgate_core::TaskId;
 use proofgate_transport::pki::sync_directory;
 
 use crate::{
@@ -37,27 +37,48 @@ enum Backend {
 
 impl Store {
     /// Opens the objects of `task` under `location`, which is `s3://BUCKET/PREFIX` or a directory.
-    pub fn open(location: &str, task: Digest) -> anyhow::Result<Self> {
-        let task = task.to_string();
+    pub fn open(location: &str, task: &str) -> anyhow::Result<Self> {
         let backend = match location.split_once("://") {
             Some(("s3", path)) => {
                 let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
                 ensure!(!bucket.is_empty(), "{location} names no bucket");
                 let store = configure_bucket(AmazonS3Builder::from_env(), bucket)?.build()?;
-                let prefix = Path::parse(prefix)?.join(&*task);
+                let prefix = Path::parse(format!("{}/{task}", prefix.trim_end_matches('/')))?;
                 Backend::Bucket(Box::new(PrefixStore::new(store, prefix)))
             }
             Some(("file", path)) if path.starts_with('/') => {
-                Backend::Directory(PathBuf::from(path).join(&task))
+                Backend::Directory(PathBuf::from(path).join(task))
             }
             None if !location.is_empty() => {
                 refuse_url(location.as_ref()).context(location.to_owned())?;
-                Backend::Directory(PathBuf::from(location).join(&task))
+                Backend::Directory(PathBuf::from(location).join(task))
             }
             _ => bail!("the archive is {location:?}; expected s3://BUCKET/PREFIX or a directory"),
         };
         let location = format!("{}/{task}", location.trim_end_matches('/'));
         Ok(Self { backend, location })
+    }
+
+    /// Lists the tasks of any cluster that have objects under `location`.
+    pub async fn list_tasks(location: &str) -> anyhow::Result<Vec<TaskId>> {
+        let list = async {
+            anyhow::Ok(match Self::open(location, "")?.backend {
+                Backend::Directory(root) if !root.try_exists()? => Vec::new(),
+                Backend::Directory(root) => {
+                    let paths = list_visible_entries(&root)?;
+                    Vec::from_iter(
+                        paths
+                            .iter()
+                            .filter_map(|it| it.file_name()?.to_str()?.parse().ok()),
+                    )
+                }
+                Backend::Bucket(bucket) => {
+                    let prefixes = bucket.list_with_delimiter(None).await?.common_prefixes;
+                    Vec::from_iter(prefixes.iter().filter_map(|it| it.filename()?.parse().ok()))
+                }
+            })
+        };
+        (list.await).with_context(|| format!("cannot list {location}"))
     }
 
     /// Lists the keys that start with `kind/`.

@@ -8,10 +8,10 @@ use proofgate_client::{
     RetainedData,
     audit::{self, AuditBundle, PublishedData},
 };
-use proofgate_core::Consortium;
+use proofgate_core::{Consortium, NamedTask};
 use proofgate_proto::load_consortium;
 
-use super::contents::*;
+use super::{contents::*, tasks::select_tasks};
 use crate::{export::verify_stored_bundle, output::print_line};
 
 #[derive(Args)]
@@ -22,6 +22,9 @@ pub struct VerifyOptions {
     /// Audit the rounds from this one on. The chains of certificates and orders are always verified whole
     #[arg(long = "since", value_name = "ROUND", default_value_t = 1)]
     first_round: u64,
+    /// Audit only this task [default: all tasks, and --since applies to the default one]
+    #[arg(long, value_name = "NAME")]
+    task: Option<String>,
     /// The cluster's root of trust
     #[arg(long, value_name = "FILE", default_value = "consortium.toml")]
     consortium: PathBuf,
@@ -31,8 +34,43 @@ impl VerifyOptions {
     /// Checks all that it can, and then fails if anything is missing or invalid.
     pub async fn run(self) -> anyhow::Result<()> {
         let consortium = load_consortium(&self.consortium)?;
-        let mut archive = Archive::open(&self.location, &consortium, false).await?;
-        let (data, mut defects) = archive.read_verified(&consortium).await?;
+        let tasks = Archive::list_tasks(&self.location, &consortium).await?;
+        let (consortium, tasks) = select_tasks(consortium, tasks, self.task.as_deref())?;
+        let mut defects = self
+            .verify_task(&consortium, self.first_round, &tasks)
+            .await?;
+        for task in &tasks {
+            print_line(format_args!("task {}:", task.name))?;
+            let own = self
+                .verify_task(&consortium.to_task(task.id), 1, &[])
+                .await?;
+            defects.extend(
+                own.iter()
+                    .map(|it| format!("in the task {}, {it}", task.name)),
+            );
+        }
+        ensure!(
+            defects.is_empty(),
+            "the archive lacks:\n- {}",
+            defects.join("\n- ")
+        );
+        Ok(())
+    }
+
+    /// Audits the task of `consortium` from `first_round` on, and returns what it lacks. The archive has `tasks` too.
+    async fn verify_task(
+        &self,
+        consortium: &Consortium,
+        first_round: u64,
+        tasks: &[NamedTask],
+    ) -> anyhow::Result<Vec<String>> {
+        let mut archive = Archive::open(&self.location, consortium, false).await?;
+        let (data, mut defects) = archive.read_verified(consortium).await?;
+        defects.extend(
+            data.chain
+                .describe_missing_tasks(tasks)
+                .filter(|_| self.task.is_none()),
+        );
         let (orders, certificates) = (data.chain.get_orders(), &data.certificates);
         audit::verify_replacements(orders, certificates)?;
         (data.chain).verify_promotions(data.committees.get_latest().cluster_id, certificates)?;
@@ -51,7 +89,7 @@ impl VerifyOptions {
 
         let (mut incomplete_rounds, mut audit_count) = (BTreeSet::new(), 0);
         let statements = certificates.iter().map(|it| &it.statement);
-        for certificate in statements.filter(|it| it.round >= self.first_round) {
+        for certificate in statements.filter(|it| it.round >= first_round) {
             let (round, objects) = (certificate.round, list_round_objects(&data, certificate));
             let is_published = certificate.get_publication().is_some();
             if !objects.iter().all(|&object| archive.has_object(object))
@@ -72,7 +110,7 @@ impl VerifyOptions {
                 if is_published {
                     let has_proofs = archive.has_object(DataObject::Proofs(round));
                     let bundle = read_bundle(&archive, &data, round, has_proofs).await?;
-                    verify_stored_bundle(&consortium, Some(&data.chain), &bundle, certificates)?;
+                    verify_stored_bundle(consortium, Some(&data.chain), &bundle, certificates)?;
                     audit_count += 1;
                 }
                 anyhow::Ok(())
@@ -84,28 +122,29 @@ impl VerifyOptions {
             "verified: the audits and the models of {audit_count} published rounds\nnot checked: that no round or order has followed these; compare them with `proofgate status`"
         ))?;
         defects.extend(describe_gap(&incomplete_rounds));
-        if self.first_round > certificates.len().max(1) as u64 {
+        if first_round > certificates.len().max(1) as u64 {
             defects.push(format!(
                 "round {0}, so --since {0} audits nothing",
-                self.first_round
+                first_round
             ));
         }
-        ensure!(
-            defects.is_empty(),
-            "the archive lacks:\n- {}",
-            defects.join("\n- ")
-        );
-        Ok(())
+        Ok(defects)
     }
 }
 
 /// Returns the bundle of `round`, or of the latest one, from the archive at `location`.
 pub async fn read_archived_bundle(
-    consortium: &Consortium,
+    consortium: Consortium,
     location: &str,
+    task: Option<&str>,
     round: Option<u64>,
     includes_proofs: bool,
 ) -> anyhow::Result<AuditBundle> {
+    let tasks = match task {
+        Some(_) => Archive::list_tasks(location, &consortium).await?,
+        None => Vec::new(),
+    };
+    let consortium = &select_tasks(consortium, tasks, task)?.0;
     let mut archive = Archive::open(location, consortium, false).await?;
     let (data, _) = archive.read_verified(consortium).await?;
     let round = round.unwrap_or(data.certificates.len() as u64);

@@ -6,13 +6,13 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use proofgate_client::{Operator, RetainedData};
-use proofgate_core::{Certificate, Consortium};
+use proofgate_core::Certificate;
 
 use super::contents::*;
 use crate::export::{ClusterSource, Source};
 
-pub struct ArchiveWriter<'a> {
-    operator: &'a Operator,
+pub struct ArchiveWriter {
+    pub operator: Operator,
     pub archive: Archive,
     /// The statements of the archive, and of the cluster as of the latest update.
     pub data: RetainedData,
@@ -24,12 +24,10 @@ pub struct ArchiveWriter<'a> {
     pub failures: Vec<String>,
 }
 
-impl<'a> ArchiveWriter<'a> {
-    pub async fn open(
-        operator: &'a Operator,
-        consortium: &Consortium,
-        location: &str,
-    ) -> anyhow::Result<Self> {
+impl ArchiveWriter {
+    /// Opens the objects of the task of `operator` under `location`.
+    pub async fn open(operator: Operator, location: &str) -> anyhow::Result<Self> {
+        let consortium = operator.get_session().get_consortium();
         let mut archive = Archive::open(location, consortium, true).await?;
         let (data, _) = archive.read_verified(consortium).await?;
         (operator.get_session()).learn_committees(data.committees.get_changes_after(0))?;

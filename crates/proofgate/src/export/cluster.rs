@@ -3,22 +3,34 @@
 use std::path::Path;
 
 use proofgate_client::Operator;
-use proofgate_core::Consortium;
+use proofgate_core::{DEFAULT_TASK_NAME, NamedTask};
 
 use super::{
     source::ClusterSource,
     writer::{ExportWriter, report_omissions},
 };
 
-/// Writes the export to `path`. `docs/operator-guide.md` lists its files. If anything is missing, it
-/// writes all the rest and then fails. Until it has all files, the previous export is untouched.
+/// Writes the export of the task of `operator` to `path`, with every further task that it may read if `has_all_tasks`.
+/// `docs/operator-guide.md` lists its files. If anything is missing, it writes all the rest and then fails. Until it has
+/// all files of a task, the previous export of that is untouched.
 pub async fn export_cluster(
     operator: &Operator,
-    consortium: &Consortium,
     path: &Path,
+    has_all_tasks: bool,
 ) -> anyhow::Result<()> {
+    let omissions = export_task(operator, path, has_all_tasks).await?;
+    report_omissions(&omissions, "the next one adds what has become available")
+}
+
+/// Returns what the export lacks.
+async fn export_task(
+    operator: &Operator,
+    path: &Path,
+    has_all_tasks: bool,
+) -> anyhow::Result<Vec<String>> {
     let session = operator.get_session();
-    let writer = ExportWriter::open(consortium, Some(session.get_identity()), path)?;
+    let mut writer =
+        ExportWriter::open(session.get_consortium(), Some(session.get_identity()), path)?;
     let known = writer.to_transcript();
     session.learn_committees(&known.committee_changes)?;
     let mut retained = (operator.read_retained(known.certificates, &known.orders)).await?;
@@ -46,6 +58,38 @@ pub async fn export_cluster(
         ));
         writer.complete_administration(&mut retained);
     }
+    let mut task_omissions = Vec::new();
+    if has_all_tasks && retained.chain.describe_missing_tasks(&[]).is_some() {
+        let mut tasks = writer.tasks.clone();
+        // Only a majority lists the tasks.
+        if retained.quorum_error.is_none() {
+            let listed = session
+                .list_tasks()
+                .await?
+                .into_iter()
+                .filter(|it| it.name != DEFAULT_TASK_NAME);
+            tasks = Vec::from_iter(listed.map(|it| NamedTask {
+                id: it.id,
+                name: it.name,
+            }));
+        }
+        for task in &tasks {
+            let export = async |path: &Path| {
+                Box::pin(export_task(
+                    &operator.select_task(&task.name).await?,
+                    path,
+                    false,
+                ))
+                .await
+            };
+            task_omissions.extend(writer.add_task(task, &mut descriptions, export).await);
+        }
+        if let Some(missing) = retained.chain.describe_missing_tasks(&writer.tasks) {
+            tracing::warn!(
+                "the export lacks {missing}; a key exports only the tasks that it may read"
+            );
+        }
+    }
     let listing = files.finish_rounds(&retained)?;
     let index = writer.commit_export(retained, listing, descriptions.clone())?;
     if let Some(previous) = &writer.previous {
@@ -57,5 +101,5 @@ pub async fn export_cluster(
             );
         }
     }
-    report_omissions(&descriptions, "the next one adds what has become available")
+    Ok([descriptions, task_omissions].concat())
 }

@@ -14,8 +14,8 @@ use std::{
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use proofgate_core::{
-    BlobRef, Certificate, Committee, Consortium, Digest, Endorsed, ModelState, Signed, Statement,
-    encoding,
+    BlobRef, Certificate, Committee, Consortium, Digest, Endorsed, ModelState, NamedTask, Signed,
+    Statement, encoding,
     state::{Operation, OperatorChain, Order},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -45,6 +45,7 @@ const NO_INITIAL_MODEL_FILE: &str = "no-initial-model";
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Index {
     pub format_version: u32,
+    /// The id of the task, which for the default one is that of the cluster.
     pub cluster_id: Digest,
     pub committee_changes: Vec<Endorsed<Committee>>,
     pub certificates: Vec<Arc<Endorsed<Certificate>>>,
@@ -54,6 +55,9 @@ pub struct Index {
     /// The rounds that have a file in `audits/`.
     #[serde(default)]
     pub audit_rounds: BTreeSet<u64>,
+    /// The further tasks, each of which has a whole export in [`get_task_path`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tasks: Vec<NamedTask>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub manifest: Option<Signed<Manifest>>,
 }
@@ -76,13 +80,16 @@ impl Statement for Manifest {
 impl Index {
     /// Returns the digest of everything but the manifest.
     pub fn compute_digest(&self) -> Digest {
-        Digest::compute(&encoding::encode(&(
+        let mut bytes = encoding::encode(&(
             self.cluster_id,
             &self.committee_changes,
             &self.certificates,
             &self.model_rounds,
             &self.audit_rounds,
-        )))
+        ));
+        // An index without tasks keeps the digest that release 0.4 has signed.
+        bytes.extend(self.tasks.iter().flat_map(encoding::encode));
+        Digest::compute(&bytes)
     }
 
     /// Describes the published rounds for which `is_expected` holds and that have no bundle, if there are any.
@@ -104,6 +111,18 @@ impl Index {
         let signed = self.certificates.get(round.checked_sub(1)? as usize)?;
         Some(&signed.statement)
     }
+}
+
+/// Returns the directory of the further `task` in the export at `path`.
+pub fn get_task_path(path: &Path, task: &NamedTask) -> anyhow::Result<PathBuf> {
+    NamedTask::check_name(&task.name)?;
+    Ok(path.join("tasks").join(&task.name))
+}
+
+/// Returns the unverified `orders` of an export as its task sees them. Those of any other further task are sealed.
+pub fn to_chain(orders: Vec<Arc<Signed<Order>>>) -> OperatorChain {
+    let chain = OperatorChain::from_unverified(orders);
+    chain.to_view(chain.list_tasks().next().map(|task| task.id))
 }
 
 pub fn get_bundle_name(round: u64) -> String {
@@ -155,7 +174,6 @@ pub fn list_ordered_models(
         let operation = &order.statement.operation;
         let stem = match operation {
             Operation::LoadModel { .. } => 0.to_string(),
-            Operation::ForTask(_) => return None,
             _ => get_order_stem(index),
         };
         Some((stem, operation.find_model()?))

@@ -13,20 +13,22 @@ use proofgate_proto::read_toml;
 
 use super::layout::*;
 
-/// What a new cluster continues with.
+/// What a task of a new cluster continues with.
 pub struct RestorePoint {
     /// Which model `files` hold, for the operator.
     pub description: String,
-    /// The encoded model and optimizer state.
-    pub files: [Bytes; 2],
+    /// The encoded model and optimizer state, unless no model was ever loaded.
+    pub files: Option<[Bytes; 2]>,
     /// `None` if no round has trained the model.
     pub prior_training: Option<PriorTraining>,
     pub settings: RoundSettings,
     pub roster: Roster,
-    /// The operators' chain.
+    /// The operators' chain, in the view of the task.
     pub chain: OperatorChain,
     /// What the export's manifest lists as missing.
     pub omissions: Vec<String>,
+    /// Those of the further tasks.
+    pub tasks: Vec<RestorePoint>,
 }
 
 impl RestorePoint {
@@ -62,20 +64,22 @@ pub fn read_exported_model(path: &Path, round: u64) -> anyhow::Result<[Bytes; 2]
     ])
 }
 
-/// Reads the files of `state` from the export at `path`, under whichever round or order it has them.
+/// Reads the files of `state` from the export at `path`, under whichever task, round or order it has them.
 pub fn find_exported_model(path: &Path, state: ModelState) -> anyhow::Result<[Bytes; 2]> {
     let directory = ExportDirectory(path);
     let (index, orders) = (directory.read_index()?, directory.read_orders());
     let certified = (index.certificates.iter().rev().map(|it| &it.statement))
         .map(|certificate| (certificate.round.to_string(), certificate.state));
-    let orders = orders.unwrap_or_default();
-    let mut candidates = (certified.chain(list_ordered_models(&orders)))
+    let chain = to_chain(orders.unwrap_or_default());
+    let mut candidates = (certified.chain(list_ordered_models(chain.get_orders())))
         .filter(|(_, candidate)| candidate.list_blobs() == state.list_blobs());
     let found = candidates.find_map(|(stem, _)| read_ordered_model(directory, &stem, state).ok());
     let is_match = |files: &[Bytes; 2]| {
         files.each_ref().map(|bytes| BlobRef::compute(bytes)) == state.list_blobs()
     };
-    (found.or_else(|| read_exported_model(path, 0).ok().filter(is_match))).with_context(|| {
+    let find_in_task = |task| find_exported_model(&get_task_path(path, task).ok()?, state).ok();
+    let found = found.or_else(|| read_exported_model(path, 0).ok().filter(is_match));
+    (found.or_else(|| index.tasks.iter().find_map(find_in_task))).with_context(|| {
         let hash = state.model.hash;
         format!("{} has no intact copy of model {hash}", path.display())
     })
@@ -91,9 +95,10 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
         true => directory.read_orders()?,
         false => Vec::new(),
     };
-    let chain = OperatorChain::from_unverified(orders.clone());
+    let chain = to_chain(orders);
+    let orders = chain.get_orders();
     let latest_round = index.certificates.len() as u64;
-    let pending = find_due_replacement(&orders, &index.certificates).filter(|_| round.is_none());
+    let pending = find_due_replacement(orders, &index.certificates).filter(|_| round.is_none());
     let (description, files, source_round) = match pending {
         Some((replacement, state)) => {
             let description = format!("the ordered model {}", state.model.hash);
@@ -102,35 +107,54 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
             let files = files.with_context(|| {
                 format!("it lacks {description}; --round {latest_round} selects the model before that order")
             })?;
-            (description, files, replacement.source_round)
+            (description, Some(files), replacement.source_round)
+        }
+        // A cluster may train only further tasks.
+        None if round.is_none()
+            && latest_round == 0
+            && chain.find_initial_model().is_none()
+            && (chain.find_task().is_some() || !index.tasks.is_empty()) =>
+        {
+            ("no model".into(), None, None)
         }
         None => {
             let round = round.unwrap_or(latest_round);
             let files = read_certified_model(directory, &index, &chain, round)?;
-            (format!("round {round}"), files, Some(round))
+            (format!("round {round}"), Some(files), Some(round))
         }
     };
     let settings: RoundSettings = read_toml(&directory.get_path(SETTINGS_FILE))?;
     let roster: Roster = directory.read_json(ROSTER_FILE)?;
-    let prior_training = source_round.map(|round| {
+    let prior_training = source_round.zip(files.as_ref()).map(|(round, files)| {
         let min_participants = settings.resolve_min_participants(roster.banks.len() as u32, 1);
         let start = (round + 1, BlobRef::compute(&files[0]).hash);
         derive_prior_training(
-            &orders,
+            orders,
             &index.certificates,
             start,
             &settings.training,
             min_participants,
         )
     });
+    let read_task = |task| {
+        let path = get_task_path(path, task)?;
+        read_restore_point(&path, None).with_context(|| path.display().to_string())
+    };
+    let mut omissions = (index.manifest).map_or_else(Vec::new, |it| it.statement.omissions);
+    omissions.extend(chain.describe_missing_tasks(&index.tasks));
     Ok(RestorePoint {
+        tasks: index
+            .tasks
+            .iter()
+            .map(read_task)
+            .collect::<Result<_, _>>()?,
         prior_training: prior_training.filter(|prior| prior.round_count > 0),
         description,
         files,
         settings,
         roster,
         chain,
-        omissions: (index.manifest).map_or_else(Vec::new, |it| it.statement.omissions),
+        omissions,
     })
 }
 

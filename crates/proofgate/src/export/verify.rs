@@ -17,19 +17,28 @@ use super::{
 };
 use crate::{output::print_line, sizes_file::format_sizes};
 
-/// Checks every file of the export at `path`, and prints what was verified and what is missing.
+/// Checks every file of the export at `path` and of its further tasks, and prints what was verified and what is missing.
 pub fn verify_export(
     consortium: &Consortium,
     path: &Path,
     allows_unsigned: bool,
 ) -> anyhow::Result<()> {
     let directory = ExportDirectory(path);
-    let index = directory.read_index()?;
+    let (index, chain) = (
+        directory.read_index()?,
+        to_chain(directory.read_orders().unwrap_or_default()),
+    );
+    // The replay of the orders verifies the creation of the task.
+    let consortium = &consortium.to_task(
+        chain
+            .find_task()
+            .map_or(consortium.get_task_id(), |it| it.id),
+    );
     ensure!(
-        index.cluster_id == consortium.cluster_id,
+        index.cluster_id == consortium.get_task_id().to_cluster_id(),
         "it is an export of cluster {}, but consortium.toml is that of cluster {}",
         index.cluster_id,
-        consortium.cluster_id
+        consortium.get_task_id()
     );
     ensure!(
         index.manifest.is_some() == (index.format_version > 1),
@@ -64,7 +73,24 @@ pub fn verify_export(
         ),
     }
     verifier.verify_manifest(ordered.as_ref())?;
-    verifier.lines.iter().try_for_each(print_line)
+    let missing = chain.describe_missing_tasks(&index.tasks);
+    (verifier.lines).extend(missing.map(|missing| format!("not included: {missing}")));
+    let prefix = chain
+        .find_task()
+        .map_or(String::new(), |it| format!("task {}: ", it.name));
+    (verifier.lines.iter()).try_for_each(|line| print_line(format_args!("{prefix}{line}")))?;
+    index.tasks.iter().try_for_each(|task| {
+        let path = get_task_path(path, task)?;
+        let found = ExportDirectory(&path).read_index()?.cluster_id;
+        ensure!(
+            found == task.id.to_cluster_id(),
+            "{} is not an export of the task {}",
+            path.display(),
+            task.name
+        );
+        verify_export(&consortium.to_task(task.id), &path, allows_unsigned)
+            .with_context(|| format!("in the task {}", task.name))
+    })
 }
 
 /// Verifies the orders. Returns `None` for an export of a release before 0.3, or of a cluster of version 1.
@@ -90,7 +116,7 @@ fn replay_orders(
     );
     let ordered = OrderedState::replay(consortium, committees, &orders)
         .with_context(|| format!("the operators' chain in {} is invalid", path.display()))?;
-    audit::verify_replacements(&orders, &index.certificates)?;
+    audit::verify_replacements(ordered.chain.get_orders(), &index.certificates)?;
     Ok(ordered.chain.get_charter().is_some().then_some(ordered))
 }
 
@@ -319,9 +345,10 @@ impl Verifier<'_> {
         let (found, signed) = (&roster.exclusions, &ordered.roster.exclusions);
         let has_left = |principal: &Principal| {
             let id = CoordinatorId(principal.id);
-            principal.role == Role::Coordinator
-                && committees.has_member(id)
-                && committees.get_latest().find_member(id).is_none()
+            let is_former =
+                committees.has_member(id) && committees.get_latest().find_member(id).is_none();
+            // A further task may not have followed each change of the cluster's committee.
+            principal.role == Role::Coordinator && (is_former || self.consortium.task.is_some())
         };
         // Version 1 has revoked keys and drained nodes without an order.
         let has_unsigned_past = self.consortium.get_founding_charter().is_none();

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fs::File, path::Path, sync::Arc};
 use anyhow::{Context, ensure};
 use proofgate_client::{RetainedData, audit};
 use proofgate_core::{
-    Consortium, Digest, Principal, Signed, encoding,
+    Consortium, Digest, NamedTask, Principal, Signed, encoding,
     state::{OperationRecord, Order, OrderedState, Roster, Transcript},
 };
 use proofgate_transport::Identity;
@@ -24,6 +24,8 @@ pub struct ExportWriter<'a> {
     pub directory: ExportDirectory<'a>,
     /// The index of the export that the directory holds, unless it is damaged.
     pub previous: Option<Index>,
+    /// The further tasks that have an export in the directory.
+    pub tasks: Vec<NamedTask>,
     previous_orders: Vec<Arc<Signed<Order>>>,
     _lock: File,
 }
@@ -42,12 +44,16 @@ impl<'a> ExportWriter<'a> {
         let orders = directory.read_orders().unwrap_or_default();
         let index = directory.read_json::<Index>(INDEX_FILE).ok();
         // Round numbers repeat across clusters, so a second cluster would overwrite the models of the first.
+        let task = orders
+            .iter()
+            .find_map(|it| it.statement.find_created_task());
         let found = (index.as_ref().map(|index| index.cluster_id))
+            .or(task.map(|task| task.id.to_cluster_id()))
             .or(orders.first().map(|order| order.statement.cluster_id));
-        let expected = consortium.cluster_id;
+        let expected = consortium.get_task_id().to_cluster_id();
         ensure!(
             found.is_none_or(|found| found == expected),
-            "{} is an export of cluster {}; export cluster {expected} to another directory",
+            "{} is an export of cluster or task {}; export {expected} to another directory",
             directory.get_path(INDEX_FILE).display(),
             found.unwrap_or_default()
         );
@@ -60,11 +66,15 @@ impl<'a> ExportWriter<'a> {
             let (changes, certificates) = (&index.committee_changes, &index.certificates);
             is_own || audit::verify_certificates(consortium, changes, certificates).is_ok()
         };
+        let previous = index.filter(is_intact);
         Ok(Self {
+            tasks: previous
+                .as_ref()
+                .map_or_else(Vec::new, |it| it.tasks.clone()),
             consortium,
             identity,
             directory,
-            previous: index.filter(is_intact),
+            previous,
             previous_orders: orders,
             _lock: lock,
         })
@@ -116,6 +126,32 @@ impl<'a> ExportWriter<'a> {
         }
     }
 
+    /// Lets `export` write the further `task` to its directory, and returns what that lacks, as `export` does. A failure
+    /// stops no other task, and is added to `gaps`.
+    pub async fn add_task(
+        &mut self,
+        task: &NamedTask,
+        gaps: &mut Vec<String>,
+        export: impl AsyncFnOnce(&Path) -> anyhow::Result<Vec<String>>,
+    ) -> Vec<String> {
+        let name = task.name.escape_debug();
+        match async { export(&get_task_path(self.directory.0, task)?).await }.await {
+            Ok(omissions) => {
+                self.tasks.retain(|known| known.name != task.name);
+                self.tasks.push(task.clone());
+                Vec::from_iter(
+                    omissions
+                        .iter()
+                        .map(|it| format!("in the task {name}, {it}")),
+                )
+            }
+            Err(error) => {
+                gaps.push(format!("the present state of the task {name}: {error:#}"));
+                Vec::new()
+            }
+        }
+    }
+
     pub fn start_rounds<S: Source>(&self, source: S) -> RoundFiles<'a, S> {
         RoundFiles::new(
             source,
@@ -161,11 +197,12 @@ impl<'a> ExportWriter<'a> {
         hashes.extend(stage_administration(&retained, self.directory)?);
         let mut index = Index {
             format_version: 1,
-            cluster_id: self.consortium.cluster_id,
+            cluster_id: self.consortium.get_task_id().to_cluster_id(),
             committee_changes: retained.committees.get_changes_after(0).to_vec(),
             certificates: retained.certificates,
             model_rounds,
             audit_rounds,
+            tasks: self.tasks.clone(),
             manifest: None,
         };
         let can_sign = |identity: &&Identity| {

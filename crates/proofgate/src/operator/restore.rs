@@ -7,10 +7,10 @@ use std::{
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use proofgate_client::Operator;
+use proofgate_client::{Error, Operator};
 use proofgate_core::{
     BankId, BankSizes, OperatorRole, Principal, PublicKey, Role,
-    state::{Operation, OrderedState},
+    state::{Operation, OperatorChain, OrderedState},
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::load_consortium;
@@ -27,7 +27,7 @@ use crate::{
 
 #[derive(Args)]
 pub struct RestoreOptions {
-    /// A directory from `operator export` or `archive export` that has passed `audit verify-export`
+    /// A directory from `operator export` or `archive export` that has passed `audit verify-export`, or one in its tasks/
     export: PathBuf,
     /// Enroll the banks with these certificates, or a directory of them; repeatable [default: the export's banks, with their keys]
     #[arg(long = "banks", value_name = "PATH")]
@@ -35,7 +35,7 @@ pub struct RestoreOptions {
     /// A bank, a node or an operator that was revoked after the export's last order; repeatable
     #[arg(long = "revoke", value_name = "PRINCIPAL")]
     revoked: Vec<Principal>,
-    /// Continue from the model after this round [default: the latest certified or ordered one]
+    /// Continue from the model after this round, except in the tasks/ of the export [default: the latest certified or ordered one]
     #[arg(long)]
     round: Option<u64>,
     /// Restore although the export is known to lack rounds or orders, which may include revocations
@@ -53,7 +53,7 @@ impl RestoreOptions {
         }
         plan.run(operator).await?;
         print_line(format_args!(
-            "done: restore {description} of the export; `proofgate operator resume` opens round 1"
+            "done: restore {description} of the export; `proofgate operator resume` opens round 1, and with --task that of a further task"
         ))
     }
 
@@ -65,65 +65,154 @@ impl RestoreOptions {
     ) -> anyhow::Result<(Plan, String)> {
         let mut point = read_restore_point(&self.export, self.round)
             .with_context(|| format!("cannot restore from {}", self.export.display()))?;
-        for omission in &point.omissions {
-            tracing::warn!("the export lacks {}", omission.escape_debug());
+        for point in [&point].into_iter().chain(&point.tasks) {
+            let task = point.chain.find_task();
+            let subject = task.map_or("the export".into(), |it| format!("the task {}", it.name));
+            for omission in &point.omissions {
+                tracing::warn!("{subject} lacks {}", omission.escape_debug());
+            }
+            if let Some(gap) = point.list_gaps().next() {
+                ensure!(
+                    self.accept_gaps,
+                    "the export's model or roster may be out of date; salvage further directories, or pass --accept-gaps. It lacks {}{}",
+                    gap.escape_debug(),
+                    task.map_or(String::new(), |_| format!(", in {subject}"))
+                );
+            }
         }
-        if let Some(gap) = point.list_gaps().next() {
+        let models = ModelSources {
+            files: point.files.clone(),
+            export: Some(self.export.clone()),
+        };
+        let ordered = operator.get_ordered_state().await?;
+        let mut operations = Vec::new();
+        let (banks, tasks) = if point.chain.find_task().is_some() {
             ensure!(
-                self.accept_gaps,
-                "the export's model or roster may be out of date; salvage further directories, or pass --accept-gaps. It lacks {}",
-                gap.escape_debug()
+                self.certificates.is_empty() && self.revoked.is_empty(),
+                "--banks and --revoke do not apply to the export of one task, whose banks must be enrolled in the cluster"
+            );
+            (
+                Vec::from_iter(ordered.roster.list_keys()),
+                std::slice::from_ref(&point),
+            )
+        } else {
+            let banks = self.select_banks(operator, &mut point)?;
+            operations = self
+                .plan_task(Some(operator), &point, &banks, &models, client)
+                .await?;
+            if let Some(last) = point.chain.get_orders().last() {
+                print_line(format_args!(
+                    "the export's last order is of {}. Check that none of its {} banks was revoked since; --revoke leaves one out",
+                    format_unix_time(last.statement.unix_time_s),
+                    banks.len()
+                ))?;
+            }
+            operations.splice(1..1, list_revocations(&point, &ordered));
+            operations.extend(list_readers(&point, &ordered));
+            (banks, &point.tasks[..])
+        };
+        for point in tasks {
+            let name = &point
+                .chain
+                .find_task()
+                .context("the export of a task lacks its creation")?
+                .name;
+            let existing = match operator.select_task(name).await {
+                Err(Error::UnknownTask { .. }) => None,
+                result => Some(result?),
+            };
+            let task = match existing.as_ref().and_then(|it| it.get_session().get_task()) {
+                Some(task) => task.clone(),
+                None => operator.derive_new_task(name).await?,
+            };
+            let mut banks = banks.clone();
+            banks.retain(|(bank, _)| point.roster.banks.contains_key(bank));
+            if let absent_count @ 1.. = point.roster.banks.len() - banks.len() {
+                tracing::warn!(
+                    "{absent_count} banks of the task {name} are not enrolled in this cluster, and are left out"
+                );
+            }
+            let own = self
+                .plan_task(existing.as_ref(), point, &banks, &models, client)
+                .await;
+            let own = own.with_context(|| format!("cannot restore the task {name}"))?;
+            let creation = existing.is_none().then_some(Operation::CreateTask);
+            operations.extend(
+                creation
+                    .into_iter()
+                    .chain(own)
+                    .map(|it| it.to_task(Some(&task))),
             );
         }
-        let banks = self.select_banks(operator, &mut point)?;
-        ensure!(
-            !models::have_rounds_begun(operator).await?,
-            "training has begun in this cluster; `proofgate operator rollback ROUND --export DIRECTORY` restores one of its own rounds"
-        );
-        if let Some(last) = point.chain.get_orders().last() {
-            print_line(format_args!(
-                "the export's last order is of {}. Check that none of its {} banks was revoked since; --revoke leaves one out",
-                format_unix_time(last.statement.unix_time_s),
-                banks.len()
-            ))?;
-        }
+        let plan = Plan {
+            operations,
+            models,
+            ..Plan::default()
+        };
+        Ok((plan, point.description))
+    }
 
-        let ordered = operator.get_ordered_state().await?;
+    /// Returns the operations that give the task of `operator`, or else a new one, `banks` and the state of `point`.
+    async fn plan_task(
+        &self,
+        operator: Option<&Operator>,
+        point: &RestorePoint,
+        banks: &[(BankId, PublicKey)],
+        models: &ModelSources,
+        client: &ClientOptions,
+    ) -> anyhow::Result<Vec<Operation>> {
+        let mut chain = OperatorChain::default();
+        if let Some(operator) = operator {
+            ensure!(
+                !models::have_rounds_begun(operator).await?,
+                "training has begun in this cluster; `proofgate operator rollback ROUND --export DIRECTORY` restores one of its own rounds"
+            );
+            chain = operator.get_ordered_state().await?.chain;
+        }
+        if chain.is_task_finished() {
+            ensure!(
+                point.chain.is_task_finished(),
+                "it is finished in this cluster"
+            );
+            return Ok(Vec::new());
+        }
         let mut operations = vec![Operation::Configure(point.settings.clone())];
-        operations.extend(list_revocations(&point, &ordered));
         if let Some(BankSizes {
             mut sizes,
             class_floor,
         }) = point.chain.find_sizes()
         {
             // An order needs a size for every enrolled bank, so the banks without one are enrolled after it.
-            let mut sized_banks = banks.clone();
+            let mut sized_banks = banks.to_vec();
             sized_banks.retain(|(bank, _)| sizes.contains_key(bank));
             sizes.retain(|bank, _| sized_banks.iter().any(|(sized, _)| sized == bank));
             let own_floor = load_consortium(&client.load_config()?.consortium)?.get_class_floor();
             let class_floor = class_floor.max(own_floor);
-            let signed = ordered.chain.find_sizes();
-            if !sizes.is_empty() && signed.is_none_or(|signed| signed.sizes != sizes) {
+            if !sizes.is_empty()
+                && chain
+                    .find_sizes()
+                    .is_none_or(|signed| signed.sizes != sizes)
+            {
                 operations.push(Operation::Enroll(sized_banks));
                 operations.push(Operation::SetSizes(Some(BankSizes { sizes, class_floor })));
             }
         }
-        operations.push(Operation::Enroll(banks));
-        operations.extend(list_readers(&point, &ordered));
+        operations.push(Operation::Enroll(banks.to_vec()));
+        let attached = point.chain.derive_attachments();
+        if attached != chain.derive_attachments() && attached != Default::default() {
+            operations.push(Operation::Attach(attached.into()));
+        }
         let policy = point.chain.list_checkpoint_policies().next();
         operations.extend(policy.map(Operation::SetCheckpoints));
-        let [model, optimizer_state] = point.files.clone();
-        let (model, optimizer_state) = (
-            Model::decode(model)?,
-            OptimizerState::decode(optimizer_state)?,
-        );
-        operations.push(Operation::from_model(&model, &optimizer_state)?);
+        if let Some([model, optimizer_state]) = point.files.clone() {
+            let (model, optimizer_state) = (
+                Model::decode(model)?,
+                OptimizerState::decode(optimizer_state)?,
+            );
+            operations.push(Operation::from_model(&model, &optimizer_state)?);
+        }
         operations.extend(point.prior_training.map(Operation::ContinueTraining));
 
-        let models = ModelSources {
-            files: Some(point.files),
-            export: Some(self.export),
-        };
         let mut promotions = Vec::new();
         for (.., promotion) in point.chain.list_promotions() {
             // Without it, its tag would name an earlier model than the one that was approved last.
@@ -135,14 +224,9 @@ impl RestoreOptions {
                 ),
             }
         }
-        let restored_count = ordered.chain.list_promotions().count();
-        operations.extend(promotions.into_iter().skip(restored_count));
-        let plan = Plan {
-            operations,
-            models,
-            ..Plan::default()
-        };
-        Ok((plan, point.description))
+        operations.extend(promotions.into_iter().skip(chain.list_promotions().count()));
+        operations.extend((point.chain.is_task_finished()).then_some(Operation::FinishTask));
+        Ok(operations)
     }
 
     /// Adds `--revoke` to the roster of `point`, and returns the banks to enroll.

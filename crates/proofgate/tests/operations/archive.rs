@@ -18,7 +18,7 @@ use crate::{
 };
 
 const VERIFY: &str = r#"proofgate audit verify-archive "$ARCHIVE""#;
-const UPDATE: &str = r#"proofgate archive --to "$ARCHIVE""#;
+pub const UPDATE: &str = r#"proofgate archive --to "$ARCHIVE""#;
 
 fn spawn_script(shell: &Shell, script: &str) -> Child {
     let mut command = Command::from(shell.build_command(script));
@@ -38,13 +38,13 @@ async fn start_cluster() -> (TestCluster, Shell) {
     (cluster, auditor)
 }
 
-struct Follower {
+pub struct Follower {
     process: Child,
     port: PortReservation,
 }
 
 impl Follower {
-    fn start(auditor: &Shell) -> Self {
+    pub fn start(auditor: &Shell) -> Self {
         let port = PortReservation::reserve_any().unwrap();
         let script = format!(
             "exec {UPDATE} --follow --monitor-address 127.0.0.1:{} 2>> follower.log",
@@ -60,14 +60,15 @@ impl Follower {
             fetch_path(address, "/metrics"),
             format!("\nproofgate_archive_{name} "),
         );
+        // A further task has no series before the follower has found it.
         assert!(
-            !metrics.starts_with("HTTP") || metrics.contains(&name),
+            !metrics.starts_with("HTTP") || name.contains('{') || metrics.contains(&name),
             "{metrics}"
         );
         metrics.contains(&format!("{name}{value}\n"))
     }
 
-    async fn wait_for_metric(&self, name: &str, value: u64) {
+    pub async fn wait_for_metric(&self, name: &str, value: u64) {
         wait_until(&format!("{name} is {value}"), async || {
             self.has_metric(name, value)
         })

@@ -33,6 +33,7 @@ mod salvage;
 mod setup;
 mod sizes;
 mod support;
+mod task_faults;
 mod tasks;
 mod tokens;
 mod unknown_keys;

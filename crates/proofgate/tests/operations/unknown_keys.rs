@@ -27,7 +27,7 @@ const COORDINATOR: Principal = Principal::new(Role::Coordinator, 1);
 const INGEST: Principal = Principal::new(Role::Ingest, 1);
 
 const REVOKED_BANK_RPCS: &[&str] = &["GetRevocation", "SignRefusal", "SignRevocation"];
-const UNKNOWN_BANK_RPCS: &[&str] = &[
+pub const UNKNOWN_BANK_RPCS: &[&str] = &[
     "Commit",
     "Submit",
     "SignRefusal",
@@ -38,7 +38,7 @@ const UNKNOWN_BANK_RPCS: &[&str] = &[
     // Its handler denies an unknown key.
     "ListTasks",
 ];
-const UNKNOWN_OPERATOR_RPCS: &[&str] = &[
+pub const UNKNOWN_OPERATOR_RPCS: &[&str] = &[
     "ReadTranscript",
     "LimitSeals",
     "Freeze",

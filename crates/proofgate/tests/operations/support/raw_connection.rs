@@ -4,7 +4,7 @@ use std::{path::Path, sync::Arc};
 
 use bytes::Bytes;
 use h2::client::SendRequest;
-use proofgate_core::{Principal, protobuf::Message};
+use proofgate_core::{Principal, TaskId, protobuf::Message};
 use proofgate_transport::{Rpc, Status, pki};
 use tokio::net::TcpStream;
 use tokio_rustls::{
@@ -18,7 +18,8 @@ use tokio_rustls::{
 
 use super::cluster::TestCluster;
 
-pub struct RawConnection(SendRequest<Bytes>);
+/// The second field is the task that each request names.
+pub struct RawConnection(SendRequest<Bytes>, pub Option<TaskId>);
 
 impl RawConnection {
     /// Connects to `node` with the identity in `identity_directory`.
@@ -54,17 +55,20 @@ impl RawConnection {
             .await?;
         let (sender, connection) = h2::client::handshake(stream).await?;
         tokio::spawn(connection);
-        Ok(Self(sender))
+        Ok(Self(sender, None))
     }
 
     /// Sends `stream_bytes` as a whole request stream, and returns the gRPC status of the response.
     pub async fn send_bytes(&self, path: &str, stream_bytes: Vec<u8>) -> anyhow::Result<Status> {
-        let request = http::Request::post(format!("https://proofgate.invalid{path}"))
+        let mut request = http::Request::post(format!("https://proofgate.invalid{path}"))
             .header(
                 proofgate_transport::PROTOCOL_VERSION_HEADER,
                 proofgate_transport::PROTOCOL_VERSION,
             )
             .body(())?;
+        if let Some(task) = self.1 {
+            (request.headers_mut()).insert("proofgate-task", task.to_string().try_into()?);
+        }
         let (response, mut stream) = self.0.clone().ready().await?.send_request(request, false)?;
         _ = stream.send_data(stream_bytes.into(), true);
         let (head, mut body) = response.await?.into_parts();
