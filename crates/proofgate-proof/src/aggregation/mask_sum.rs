@@ -5,7 +5,7 @@ use std::ops::Range;
 use zeroize::Zeroizing;
 
 use crate::arithmetic::field::{Scalar, SecretScalars};
-use crate::arithmetic::modulus::{CHUNK_LEN, Chunk, Modulus};
+use crate::arithmetic::modulus::Modulus;
 use crate::arithmetic::multilinear::add_elements;
 use crate::arithmetic::parallel::Executor;
 use crate::error::SumError;
@@ -107,7 +107,7 @@ impl MaskSum {
                 let masks = Vec::from_iter(group.iter().map(open_stream));
                 let tasks = self.residues[segment.get_coordinates()].chunks_mut(TASK_LEN);
                 Executor::new(segment.get_dimension()).map(tasks.enumerate(), |(task, sums)| {
-                    add_masks(segment.modulus, &masks, task * TASK_LEN, sums);
+                    ResidueStream::add_multiples(&masks, task * TASK_LEN, sums);
                 });
             }
         }
@@ -151,16 +151,5 @@ impl MaskSum {
         let packed = reader.read_bytes(packed_len);
         parameters.unpack_blocks(sum.blocks.clone(), packed, &mut sum.residues)?;
         Ok(sum)
-    }
-}
-
-/// Adds `masks`, each times its factor, from their index `start` on, to `sums`.
-fn add_masks(modulus: Modulus, masks: &[(ResidueStream, i64)], start: usize, sums: &mut [u32]) {
-    let buffer = &mut Chunk::new().0;
-    for (index, sums) in sums.chunks_mut(CHUNK_LEN).enumerate() {
-        for (mask, factor) in masks {
-            mask.fill(start + index * CHUNK_LEN, &mut buffer[..sums.len()]);
-            modulus.add_multiple(sums, &**buffer, *factor);
-        }
     }
 }

@@ -101,11 +101,19 @@ impl Modulus {
         }
     }
 
+    /// Returns whether a sum of `product_count` products of two residues may exceed 64 bits.
+    pub fn may_overflow(self, product_count: usize) -> bool {
+        (u64::from(self.value)
+            .pow(2)
+            .checked_mul(product_count as u64))
+        .is_none()
+    }
+
     /// Returns the inner product without reduction. `right` is at least as long as `left`.
     pub fn multiply_vectors(self, left: &[u32], right: &[u32]) -> u128 {
-        match u64::from(self.value).pow(2).checked_mul(left.len() as u64) {
-            Some(_) => multiply_residues::<false>(left, right),
-            None => multiply_residues::<true>(left, right),
+        match self.may_overflow(left.len()) {
+            false => multiply_residues::<false>(left, right),
+            true => multiply_residues::<true>(left, right),
         }
     }
 

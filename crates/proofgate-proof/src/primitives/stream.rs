@@ -9,7 +9,7 @@ use rand::{TryCryptoRng, TryRng};
 use zeroize::Zeroizing;
 
 use crate::arithmetic::field::{Scalar, SecretScalars};
-use crate::arithmetic::modulus::Modulus;
+use crate::arithmetic::modulus::{CHUNK_LEN, Chunk, Modulus};
 use crate::arithmetic::unreduced::reduce_bytes;
 
 const WORDS_PER_BLOCK: usize = 4;
@@ -71,42 +71,112 @@ impl ResidueStream {
     /// Residue `i` is the low bits of word `i` of the key stream. A word that is not below the
     /// modulus is replaced from a stream of its own, so it does not shift the later residues.
     pub fn fill(&self, start: usize, residues: &mut [u32]) {
-        assert!(start.is_multiple_of(WORDS_PER_BLOCK));
-        let first_counter = (start / WORDS_PER_BLOCK) as u64;
-        let (blocks, tail) = residues.as_chunks_mut();
-        self.write_blocks(first_counter, blocks);
+        let (whole, tail) =
+            residues.split_at_mut(residues.len() / WORDS_PER_BLOCK * WORDS_PER_BLOCK);
+        self.fill_rows(start, (whole.len().max(WORDS_PER_BLOCK), 0), whole);
         if !tail.is_empty() {
-            let mut last = Zeroizing::new([[0; WORDS_PER_BLOCK]]);
-            self.write_blocks(first_counter + blocks.len() as u64, &mut *last);
-            tail.copy_from_slice(&last[0][..tail.len()]);
+            let mut last = Zeroizing::new([0; WORDS_PER_BLOCK]);
+            self.fill_rows(start + whole.len(), (WORDS_PER_BLOCK, 0), &mut *last);
+            tail.copy_from_slice(&last[..tail.len()]);
         }
-        if truncate_words(residues, (1 << self.modulus.get_bit_len()) - 1) < self.modulus.value {
-            return;
+    }
+
+    /// Writes rows of `row_len` residues, whose first indices are `start` plus multiples of `stride`.
+    /// All three are multiples of 4.
+    pub fn fill_rows(&self, start: usize, (row_len, stride): (usize, usize), residues: &mut [u32]) {
+        for (row, words) in residues.chunks_mut(row_len).enumerate() {
+            write_counters(start + row * stride, words);
         }
-        for (index, residue) in (start as u64..).zip(residues) {
-            if *residue >= self.modulus.value {
-                let key = StreamKey::derive(&self.key.0, "replacement", &index.to_le_bytes());
-                key.open_residue_stream(self.modulus)
-                    .fill(0, std::slice::from_mut(residue));
+        (self.cipher).encrypt_blocks(aes::Block::cast_slice_from_core_mut(
+            bytemuck::cast_slice_mut(residues),
+        ));
+        if truncate_words(residues, self.get_bit_mask()) >= self.modulus.value {
+            for (offset, residue) in residues.iter_mut().enumerate() {
+                if *residue >= self.modulus.value {
+                    *residue = self
+                        .derive_replacement(start + offset / row_len * stride + offset % row_len);
+                }
             }
         }
     }
 
-    /// Writes the blocks that [`Stream`] gives. The `ctr` crate spends as long on its counters as on
-    /// the cipher, so they are written here.
-    fn write_blocks(&self, first_counter: u64, blocks: &mut [[u32; WORDS_PER_BLOCK]]) {
-        let blocks = bytemuck::cast_slice_mut(blocks);
-        write_counters(first_counter, blocks);
-        self.cipher
-            .encrypt_blocks(aes::Block::cast_slice_from_core_mut(blocks));
+    /// Adds the residues from index `start` on of each stream, times its factor, to `sums`. The streams have one modulus.
+    pub fn add_multiples(streams: &[(Self, i64)], start: usize, sums: &mut [u32]) {
+        let (counters, buffer) = (&mut Chunk::new().0, &mut Chunk::new().0);
+        for (start, sums) in (start..).step_by(CHUNK_LEN).zip(sums.chunks_mut(CHUNK_LEN)) {
+            write_counters(start, &mut **counters);
+            for (stream, factor) in streams {
+                if *factor == 1 && sums.len() == CHUNK_LEN {
+                    stream.add_chunk(start, counters, buffer, sums);
+                } else {
+                    stream.fill(start, &mut buffer[..sums.len()]);
+                    stream.modulus.add_multiple(sums, &**buffer, *factor);
+                }
+            }
+        }
+    }
+
+    /// Adds the residues of `counters`, which are those from index `start` on, with one pass beside the cipher.
+    fn add_chunk(
+        &self,
+        start: usize,
+        counters: &[u32; CHUNK_LEN],
+        words: &mut [u32; CHUNK_LEN],
+        sums: &mut [u32],
+    ) {
+        let (modulus, bit_mask) = (self.modulus, self.get_bit_mask());
+        let input = aes::Block::cast_slice_from_core(bytemuck::cast_slice(counters));
+        let output = aes::Block::cast_slice_from_core_mut(bytemuck::cast_slice_mut(words));
+        (self.cipher.encrypt_blocks_b2b(input, output)).expect("both chunks have one length");
+        if add_truncated_words(sums, words, bit_mask, modulus.value) >= modulus.value {
+            for (index, (sum, word)) in (start..).zip(sums.iter_mut().zip(words)) {
+                // The sum has been reduced once, so it contains the excess of a rejected word.
+                if let Some(excess) = (u32::from_le(*word) & bit_mask).checked_sub(modulus.value) {
+                    *sum = (*sum - excess + self.derive_replacement(index)) % modulus.value;
+                }
+            }
+        }
+    }
+
+    fn get_bit_mask(&self) -> u32 {
+        (1 << self.modulus.get_bit_len()) - 1
+    }
+
+    fn derive_replacement(&self, index: usize) -> u32 {
+        let key = StreamKey::derive(&self.key.0, "replacement", &(index as u64).to_le_bytes());
+        let mut residue = [0];
+        key.open_residue_stream(self.modulus).fill(0, &mut residue);
+        residue[0]
     }
 }
 
+/// Writes the counters that [`Stream`] encrypts for the words from index `start` on. The `ctr` crate spends
+/// as long on them as on the cipher.
 #[multiversion(targets = "simd")]
-fn write_counters(first_counter: u64, blocks: &mut [[u8; 16]]) {
-    for (index, block) in blocks.iter_mut().enumerate() {
+fn write_counters(start: usize, words: &mut [u32]) {
+    assert!(start.is_multiple_of(WORDS_PER_BLOCK));
+    let first_counter = (start / WORDS_PER_BLOCK) as u64;
+    for (index, block) in words
+        .as_chunks_mut::<WORDS_PER_BLOCK>()
+        .0
+        .iter_mut()
+        .enumerate()
+    {
         *block = bytemuck::cast([first_counter.wrapping_add(index as u64).to_le(), 0]);
     }
+}
+
+/// Adds what [`truncate_words`] makes of `words` to `sums`, subtracts `modulus` where possible, and returns the largest term.
+#[multiversion(targets = "simd")]
+fn add_truncated_words(sums: &mut [u32], words: &[u32], bit_mask: u32, modulus: u32) -> u32 {
+    let mut maximum = 0;
+    for (sum, &word) in sums.iter_mut().zip(words) {
+        let term = u32::from_le(word) & bit_mask;
+        let unreduced = sum.wrapping_add(term);
+        *sum = unreduced.min(unreduced.wrapping_sub(modulus));
+        maximum = maximum.max(term);
+    }
+    maximum
 }
 
 /// Applies `bit_mask` to little-endian words, and returns the largest result.

@@ -10,8 +10,10 @@ use crate::arithmetic::multilinear::{build_equality_table, sum_equality_prefix};
 use crate::arithmetic::parallel::Executor;
 use crate::arithmetic::unreduced::*;
 use crate::layout::digits::Digits;
+use crate::layout::parameters::Parameters;
 use crate::primitives::generators::decompress_point;
-use crate::primitives::stream::StreamKey;
+use crate::primitives::stream::{ResidueStream, StreamKey};
+use crate::protocol::link::{LinkTest, LinkTests};
 use crate::prover::packed::*;
 
 /// Random scalars, and those whose Montgomery forms are 0, 1 and the largest one.
@@ -253,5 +255,48 @@ fn residues_are_the_words_of_the_counter_mode_stream() {
             .open_residue_stream(modulus)
             .fill(indices.start, &mut residues);
         assert_eq!(residues, expected[indices]);
+    }
+}
+
+/// With 16 bits, one word in 4,369 is rejected and replaced.
+#[test]
+fn projections_and_sums_of_streams_equal_those_of_their_residues() {
+    for (dimension, bit_len) in [1, 255, 1024, 5_001, 70_003]
+        .into_iter()
+        .flat_map(|it| (16..=31).map(move |bit_len| (it, bit_len)))
+    {
+        let parameters = Parameters::new(dimension, 1, 1, 1 << (bit_len - 2), 3).unwrap();
+        let segment = &parameters.get_segments()[0];
+        let modulus = segment.modulus;
+        assert_eq!(modulus.get_bit_len(), bit_len);
+        let streams = [(1, 1), (2, -5), (3, 1)]
+            .map(|(seed, factor)| (create_stream_key(seed).open_residue_stream(modulus), factor));
+        let link_tests = LinkTests::new(segment, &[4; 32]);
+        let (mut residues, mut expected_sums) =
+            (vec![0; dimension], vec![modulus.value - 1; dimension]);
+        let mut sums = expected_sums.clone();
+        for (stream, factor) in &streams {
+            stream.fill(0, &mut residues);
+            modulus.add_multiple(&mut expected_sums, &residues, *factor);
+            let project = |test: &LinkTest| {
+                let factors = (test.rows.iter()).flat_map(|&row| {
+                    test.columns
+                        .iter()
+                        .map(move |&column| u128::from(row) * u128::from(column))
+                });
+                modulus.reduce(
+                    factors
+                        .zip(&residues)
+                        .map(|(factor, &residue)| factor * u128::from(residue))
+                        .sum(),
+                )
+            };
+            assert_eq!(
+                link_tests.project_stream(stream),
+                Vec::from_iter(link_tests.tests.iter().map(project))
+            );
+        }
+        ResidueStream::add_multiples(&streams, 0, &mut sums);
+        assert_eq!(sums, expected_sums);
     }
 }
