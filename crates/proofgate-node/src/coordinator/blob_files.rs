@@ -25,6 +25,7 @@ use super::{
         FROZEN_EXTENSION, ModelParts, TRAINED_EXTENSION, TrainedFile, verify_frozen_file,
     },
     participant_file::ParticipantFile,
+    step_record::{STEP_EXTENSION, StepRecord},
 };
 use crate::{
     failpoint,
@@ -49,6 +50,8 @@ pub(super) struct BlobFiles {
     garbage: Mutex<HashSet<PathBuf>>,
     /// The blobs that were on the disk at the start, and that [`Self::verify_file`] has not found intact since.
     unverified: Mutex<HashSet<Digest>>,
+    /// The blobs that have a [`StepRecord`], and no files yet.
+    deferred: Mutex<HashMap<BlobRef, ChunkedBlob>>,
     indexes: Mutex<HashMap<BlobRef, SharedIndex>>,
     hashers: Arc<Semaphore>,
     readers: Arc<Semaphore>,
@@ -69,6 +72,7 @@ impl BlobFiles {
             directory,
             garbage: Mutex::default(),
             unverified: Mutex::new(file_names.iter().filter_map(parse_hash).collect()),
+            deferred: Mutex::default(),
             indexes: Mutex::default(),
             hashers: Semaphore::new(MAX_HASHERS).into(),
             readers: Semaphore::new(MAX_READERS).into(),
@@ -85,6 +89,14 @@ impl BlobFiles {
         for hash in corrupt_hashes {
             _ = files.recover_files(hash);
         }
+        let read_record = |name| StepRecord::read(&files.directory.join(name));
+        for record in file_names.iter().filter_map(read_record) {
+            if let Some(blobs) = record.derive_blobs(|blob| read_blob(data_directory, blob)) {
+                files.add_deferred(blobs.map(ChunkedBlob::compute));
+                // After an error they stay in memory, and the next start tries again.
+                _ = files.write_deferred(&record);
+            }
+        }
         Ok(Arc::new(files))
     }
 
@@ -94,8 +106,13 @@ impl BlobFiles {
         [path.clone(), path.with_extension(TRAINED_EXTENSION)]
     }
 
-    /// Returns whether the files of the blob exist, without checking their contents.
+    /// Returns whether the blob is stored, without checking the contents of its files.
     pub fn has_blob(&self, hash: Digest) -> bool {
+        let is_deferred = self.deferred.lock().keys().any(|blob| blob.hash == hash);
+        is_deferred || self.has_files(hash)
+    }
+
+    fn has_files(&self, hash: Digest) -> bool {
         let [path, trained_path] = self.get_paths(hash);
         path.exists() || TrainedFile::open(&trained_path).is_ok_and(|it| it.frozen_path.exists())
     }
@@ -114,6 +131,45 @@ impl BlobFiles {
         // Release 0.2 stored every model whole.
         _ = fs::remove_file(path);
         Ok(())
+    }
+
+    /// Returns whether the blob has files that this process has written or verified.
+    pub fn is_written(&self, hash: Digest) -> bool {
+        self.has_files(hash) && !self.is_unverified(hash)
+    }
+
+    /// Makes `blobs` durable as `record`. They are read from memory until [`Self::write_deferred`].
+    pub fn write_record(&self, record: &StepRecord, blobs: [ChunkedBlob; 2]) -> io::Result<()> {
+        failpoint::check_disk_space("blob_write")?;
+        let path = self.get_record_path(record);
+        self.garbage.lock().remove(&path);
+        write_durably(&path, &[&record.encode()])?;
+        self.add_deferred(blobs);
+        Ok(())
+    }
+
+    /// Replaces `record` by the files of its model and its optimizer state.
+    pub fn write_deferred(&self, record: &StepRecord) -> io::Result<()> {
+        for blob in record.next {
+            if let Some(deferred) = self.find_deferred(blob) {
+                self.write_file(blob, deferred.as_bytes())?;
+                self.deferred.lock().remove(&blob);
+            }
+        }
+        _ = fs::remove_file(self.get_record_path(record));
+        Ok(())
+    }
+
+    fn get_record_path(&self, record: &StepRecord) -> PathBuf {
+        self.get_paths(record.next[0].hash)[0].with_extension(STEP_EXTENSION)
+    }
+
+    fn add_deferred(&self, blobs: [ChunkedBlob; 2]) {
+        (self.deferred.lock()).extend(blobs.map(|blob| (blob.get_reference(), blob)));
+    }
+
+    fn find_deferred(&self, blob: BlobRef) -> Option<ChunkedBlob> {
+        self.deferred.lock().get(&blob).cloned()
     }
 
     /// Makes the list `participants`, which is `blob`, durable. `file` holds a subset of it.
@@ -139,13 +195,15 @@ impl BlobFiles {
             let stored = ChunkedBlob::compute(bytes.into());
             Ok((stored.get_reference(), stored))
         };
-        run_blocking(move || self.read_checked(blob, read)).await
+        run_blocking(move || (self.find_deferred(blob)).or_else(|| self.read_checked(blob, read)))
+            .await
     }
 
     /// Returns whether the files of `blob` are intact, without holding it in memory.
     pub async fn verify_file(self: Arc<Self>, blob: BlobRef) -> bool {
         run_blocking(move || {
-            let is_intact = self.compute_index(blob).is_some();
+            let is_intact =
+                self.find_deferred(blob).is_some() || self.compute_index(blob).is_some();
             if is_intact {
                 self.unverified.lock().remove(&blob.hash);
             }
@@ -170,6 +228,9 @@ impl BlobFiles {
     /// time, and no open file.
     pub async fn answer_read(self: Arc<Self>, request: ReadBlob) -> Option<DownloadChunks> {
         let blob = request.get_blob();
+        if let Some(deferred) = self.find_deferred(blob) {
+            return Some(deferred.answer_read(request).into());
+        }
         let index = self.clone().find_index(blob).await?;
         let files = self.clone();
         let chunks = index.answer_read(request, move |range| {
@@ -344,7 +405,14 @@ impl BlobFiles {
             has_unreadable_model |= extension == CORRUPT_EXTENSION
                 && referenced.contains(&hash)
                 && !self.has_blob(hash);
-            if ["", TRAINED_EXTENSION, FROZEN_EXTENSION, CORRUPT_EXTENSION].contains(&extension)
+            if [
+                "",
+                TRAINED_EXTENSION,
+                FROZEN_EXTENSION,
+                CORRUPT_EXTENSION,
+                STEP_EXTENSION,
+            ]
+            .contains(&extension)
                 && !referenced.contains(&hash)
             {
                 unreferenced.insert(path);
@@ -389,13 +457,13 @@ fn open_blob(path: &Path) -> io::Result<(Box<dyn Read>, u64)> {
 }
 
 /// Returns `blob` if it is intact, for a reader without [`BlobFiles`].
-pub(super) fn read_blob(data_directory: &Path, blob: BlobRef) -> Option<Vec<u8>> {
+pub(super) fn read_blob(data_directory: &Path, blob: BlobRef) -> Option<Bytes> {
     let path = data_directory
         .join(DIRECTORY_NAME)
         .join(blob.hash.to_string());
     let mut bytes = Vec::new();
     open_blob(&path).ok()?.0.read_to_end(&mut bytes).ok()?;
-    (BlobRef::compute(&bytes) == blob).then_some(bytes)
+    (BlobRef::compute(&bytes) == blob).then(|| bytes.into())
 }
 
 #[cfg(test)]

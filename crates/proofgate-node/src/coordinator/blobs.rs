@@ -12,9 +12,11 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{
-    BlobRef, Digest, Principal, Signed, state::Order, timeouts::compute_blob_store_timeout,
+    Announcement, BlobRef, Digest, Principal, Signed, state::Order,
+    timeouts::compute_blob_store_timeout,
 };
 use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad, download_blob};
+use proofgate_model::StepResult;
 use proofgate_proto::{MAX_BLOB_BYTES, blob::ReadBlob};
 use proofgate_transport::{DownloadChunks, Endpoint, Peer, Status, call_hedged};
 use tokio::{
@@ -22,7 +24,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{blob_files::BlobFiles, proposals::list_proposed_blobs};
+use super::{blob_files::BlobFiles, proposals::list_proposed_blobs, step_record::StepRecord};
 use crate::{
     files::list_file_names,
     leader_connection::LeaderConnection,
@@ -33,6 +35,9 @@ use crate::{
 
 /// The writes that run at once. On a hung disk, each keeps a thread and its blob.
 const MAX_WRITE_COUNT: usize = 4;
+
+/// A smaller model takes about as long to write as its step record.
+const MIN_DEFERRED_BYTES: u64 = 512 << 10;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(5);
 /// Keeps maintenance out of the time in which banks download the model.
@@ -237,6 +242,56 @@ impl BlobStore {
         self.write_blob(blob, bytes).await.map(|()| blob)
     }
 
+    /// Makes the model and the optimizer state of `next` durable here. The caller stores its step, so until the round
+    /// has ended, a record of how they follow from the base of `announcement` can replace their files.
+    pub async fn store_model(
+        self: &Arc<Self>,
+        announcement: &Announcement,
+        next: &StepResult,
+    ) -> Result<[BlobRef; 2], Status> {
+        let (round, base) = (announcement.round, announcement.base.list_blobs());
+        let step = next.compact_step.as_ref().filter(|step| {
+            step.is_applicable()
+                && base[0].length >= MIN_DEFERRED_BYTES
+                && base.iter().all(|blob| self.files.is_written(blob.hash))
+        });
+        let [model, state] =
+            [next.model.as_bytes(), next.optimizer_state.as_bytes()].map(Bytes::clone);
+        let Some(step) = step.map(|step| step.as_bytes().clone()) else {
+            return tokio::try_join!(self.store_blob(model), self.store_blob(state))
+                .map(Into::into);
+        };
+        let hash_blob = |bytes| run_blocking(move || ChunkedBlob::compute(bytes));
+        let (model, state, step) =
+            tokio::join!(hash_blob(model), hash_blob(state), hash_blob(step));
+        let (blobs, step) = ([model, state], step.get_reference());
+        blobs
+            .iter()
+            .for_each(|blob| self.cache.insert(blob.clone()));
+        let next = blobs.each_ref().map(ChunkedBlob::get_reference);
+        let (record, store) = (StepRecord { base, step, next }, self.clone());
+        // The files follow the record even if the caller is cancelled.
+        let write_record = tokio::spawn(async move {
+            (store.run_write(next[0], move |files| files.write_record(&record, blobs))).await?;
+            tokio::spawn(store.replace_record(round, record));
+            Ok(next)
+        });
+        write_record.await.map_err(to_retry)?
+    }
+
+    /// Writes the files of `record` once the certificate of `round` no longer waits for this disk.
+    async fn replace_record(self: Arc<Self>, round: u64, record: StepRecord) {
+        (self
+            .applied
+            .wait_for_round_numbers(|it| it.certified >= round))
+        .await;
+        crate::failpoint::wait_while_armed("model_write").await;
+        let write = move |files: &BlobFiles| files.write_deferred(&record);
+        while self.run_write(record.next[0], write).await.is_err() {
+            sleep(MAINTENANCE_INTERVAL).await;
+        }
+    }
+
     /// Makes the `bytes` of an order durable on a majority of coordinators, which need not include this one.
     pub async fn replicate_blob(&self, bytes: Bytes) -> Result<BlobRef, Status> {
         let (blob, peers) = (self.cache_blob(bytes.clone()).await, self.list_peers());
@@ -270,8 +325,7 @@ impl BlobStore {
     }
 
     pub async fn write_blob(&self, blob: BlobRef, bytes: Bytes) -> Result<(), Status> {
-        let permit = self.reserve_write(blob.length).await?;
-        self.write_reserved(blob, bytes, permit).await
+        (self.run_write(blob, move |files| files.write_file(blob, &bytes))).await
     }
 
     /// Waits until a write of `length` bytes may start, for as long as such a write may take.
@@ -289,11 +343,20 @@ impl BlobStore {
         bytes: Bytes,
         permit: OwnedSemaphorePermit,
     ) -> Result<(), Status> {
-        (self.run_write(blob, permit, move |files| files.write_file(blob, &bytes))).await
+        (self.run_reserved(blob, permit, move |files| files.write_file(blob, &bytes))).await
     }
 
     /// Runs `write`, which makes `blob` durable, and raises an alarm if it fails.
     pub async fn run_write(
+        &self,
+        blob: BlobRef,
+        write: impl FnOnce(&BlobFiles) -> std::io::Result<()> + Send + 'static,
+    ) -> Result<(), Status> {
+        let permit = self.reserve_write(blob.length).await?;
+        self.run_reserved(blob, permit, write).await
+    }
+
+    async fn run_reserved(
         &self,
         blob: BlobRef,
         permit: OwnedSemaphorePermit,

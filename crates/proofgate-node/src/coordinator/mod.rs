@@ -42,6 +42,7 @@ mod round_reads;
 mod salvage;
 mod signing;
 mod status;
+mod step_record;
 mod suspended_reads;
 mod task;
 mod task_signers;

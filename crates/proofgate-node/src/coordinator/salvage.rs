@@ -23,6 +23,7 @@ use super::{
     model_parts::TrainedFile,
     order_file::{ORDER_FILE_NAME, decode_order_record},
     signing::RECORD_FILE_NAME,
+    step_record::StepRecord,
 };
 use crate::raft::{LogExtent, decode_restart, salvage_log};
 
@@ -166,13 +167,27 @@ impl SalvagedFiles {
         damaged.chain(later).collect()
     }
 
-    /// Lists the hashes that name a file, intact or not.
+    /// Lists the hashes that name a file or the result of a step record, intact or not.
     pub fn list_blobs(&self) -> impl Iterator<Item = Digest> {
-        self.blob_paths.keys().copied()
+        let derived = self.list_step_records().flat_map(|record| record.next);
+        (self.blob_paths.keys().copied()).chain(derived.map(|blob| blob.hash))
     }
 
-    /// Returns `blob` from any file that matches it. The two files of a model may be in different directories.
+    /// Returns `blob` from any file that matches it, or from any record of the step that leads to it.
     pub fn read_blob(&self, blob: BlobRef) -> Option<Bytes> {
+        let derive_blob = |record: StepRecord| {
+            let index = record.next.iter().position(|&next| next == blob)?;
+            Some(record.derive_blobs(|input| self.read_files(input))?[index].clone())
+        };
+        (self.read_files(blob)).or_else(|| self.list_step_records().find_map(derive_blob))
+    }
+
+    fn list_step_records(&self) -> impl Iterator<Item = StepRecord> {
+        (self.blob_paths.values().flatten()).filter_map(|path| StepRecord::read(path))
+    }
+
+    /// The two files of a blob may be in different directories.
+    fn read_files(&self, blob: BlobRef) -> Option<Bytes> {
         let list_paths = |hash| self.blob_paths.get(&hash).into_iter().flatten();
         let read_matching = |reader: &mut dyn Read, length: u64| {
             let mut bytes = Vec::with_capacity((length == blob.length).then_some(length)? as usize);

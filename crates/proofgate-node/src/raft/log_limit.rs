@@ -1,15 +1,20 @@
 //! Bounds the memory and the disk space of the log, however many commands a hostile coordinator sends.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use openraft::{EntryPayload, raft::AppendEntriesRequest};
-use proofgate_core::{encoding::count_bytes, state::Command};
+use proofgate_core::{
+    encoding::count_bytes,
+    state::{ClusterState, Command},
+};
 use tokio::time::sleep;
 
 use super::{RaftTypes, Replica, message_check::MessageError, types::Entry};
 
-/// A longer log is replaced by a snapshot, during a round too.
-const COMPACTION_BYTES: usize = 128 << 20;
+/// A longer log is replaced by a snapshot, during a round too. A large roster raises the limit within this range.
+const COMPACTION_BYTES: RangeInclusive<usize> = 128 << 20..=384 << 20;
+/// The entries of one submission are shorter than this, beside its commitment.
+const SUBMISSION_BYTES: usize = 8 << 10;
 /// A longer log takes no entry until it is compacted. An honest leader's uncommitted entries are far shorter.
 const MAX_LOG_BYTES: usize = 512 << 20;
 const COMPACTION_INTERVAL: Duration = Duration::from_millis(200);
@@ -31,14 +36,28 @@ pub(super) fn measure_entries(entries: &[Entry]) -> usize {
     size_of_val(entries) + entries.iter().map(measure_payload).sum::<usize>()
 }
 
+/// Returns a length that the rounds in progress do not reach. A snapshot would write all of their commitments at once,
+/// and the log's syncs would wait for that.
+fn compute_compaction_bytes(state: &ClusterState) -> usize {
+    let rounds = state.list_tasks().filter_map(|task| task.round.as_ref());
+    let byte_counts = rounds.map(|round| {
+        let commitment_bytes = round.to_context().parameters.get_commitment_len();
+        round.get_bank_count() as usize * (commitment_bytes + SUBMISSION_BYTES)
+    });
+    (byte_counts.sum::<usize>()).clamp(*COMPACTION_BYTES.start(), *COMPACTION_BYTES.end())
+}
+
 impl Replica {
     /// Purges the applied entries whenever the log has grown beyond [`COMPACTION_BYTES`].
     pub async fn compact_long_log(self: Arc<Self>) -> Infallible {
         let mut purged_index = 0;
         loop {
-            self.log.wait_for_byte_count(COMPACTION_BYTES).await;
+            self.log
+                .wait_for_byte_count(*COMPACTION_BYTES.start())
+                .await;
+            let limit = compute_compaction_bytes(&self.applied.read_cluster());
             let index = self.applied.get_index();
-            if index > purged_index {
+            if index > purged_index && self.log.get_byte_count() > limit {
                 self.purge_applied_entries().await;
                 purged_index = index;
             }

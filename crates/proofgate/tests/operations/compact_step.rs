@@ -33,6 +33,10 @@ async fn the_model_is_the_exact_sum_once_the_block_code_is_off() {
     let update = Vec::from_iter((0..DIMENSION).map(|index| (index % 7) as i16 - 3));
     shell.write_file("model.safetensors", initial.as_bytes());
 
+    // Round 2 then leaves the record of its step. Only a coordinator that was late has the model's file.
+    let failpoint = cluster.get_directory().get_path().join("model_write");
+    std::fs::write(failpoint, "fail").unwrap();
+
     let steps = [(3, Some(2)), (3, Some(4)), (4, Some(2)), (4, None)];
     for (number, (version, step_bits)) in (1_u8..).zip(steps) {
         // `operator configure` refuses the block code, which an earlier release may have ordered.
@@ -58,6 +62,16 @@ async fn the_model_is_the_exact_sum_once_the_block_code_is_off() {
         if number == 3 {
             let received = count_received() - received_before;
             assert!(received < initial.as_bytes().len() as u64 / 2, "{received}");
+        } else if number == 2 {
+            cluster.kill_nodes();
+            shell.write_file("expected.safetensors", ended.model.as_bytes());
+            shell.run_script(&format!(
+                "find ../../nodes -name {} -delete
+                proofgate audit salvage --consortium ../../consortium.toml ../../nodes --unsigned --output export
+                cmp export/models/2.safetensors expected.safetensors",
+                ended.certificate.statement.state.model.hash
+            ));
+            cluster.start().await.unwrap();
         }
         let sums = update
             .iter()

@@ -1,5 +1,5 @@
 use proofgate_core::{BankId, BankSigned, Commitment, Header, Participant};
-use proofgate_model::{Dtype, Model, TensorView};
+use proofgate_model::{Dtype, Model, TensorView, TrainingSettings, take_server_step};
 use tempfile::TempDir;
 
 use super::*;
@@ -355,4 +355,40 @@ async fn participants_that_were_written_in_another_order_are_read_in_bank_order(
     assert_eq!(range.await.unwrap(), expected[1_500..4_500]);
     (0..4).for_each(|_| fixture.collect_garbage(&[]));
     assert_eq!(fixture.list_paths(""), [] as [PathBuf; 0]);
+}
+
+#[tokio::test]
+async fn step_record_stands_in_for_its_model_until_the_files_are_written() {
+    let dimension = 20_000;
+    let plan = TrainingSettings::default().resolve(dimension).unwrap();
+    let (model, state) = (
+        Model::from_flat(&vec![0.5; dimension]).unwrap(),
+        Default::default(),
+    );
+    let mut sum = vec![0; plan.list_segments().map(|segment| segment.dimension).sum()];
+    sum[..dimension].fill(3);
+    let next = take_server_step(&model, &state, &plan, &sum, 2).unwrap();
+    let expected = [next.model.as_bytes(), next.optimizer_state.as_bytes()].map(Bytes::clone);
+    for is_restarted in [false, true] {
+        let mut fixture = Fixture::create();
+        let record = StepRecord {
+            base: [model.as_bytes(), state.as_bytes()].map(|it| fixture.write_model(it)),
+            step: fixture.write_model(next.compact_step.as_ref().unwrap().as_bytes()),
+            next: expected.each_ref().map(|bytes| BlobRef::compute(bytes)),
+        };
+        let blobs = expected.clone().map(ChunkedBlob::compute);
+        fixture.files.write_record(&record, blobs).unwrap();
+        for (blob, bytes) in record.next.into_iter().zip(&expected) {
+            assert!(!fixture.files.is_written(blob.hash));
+            assert!(fixture.read_model(blob).await.as_ref() == Some(bytes));
+        }
+        let data_directory = fixture.files.directory.parent().unwrap().to_owned();
+        match is_restarted {
+            true => fixture.files = BlobFiles::open(&data_directory, drop).unwrap(),
+            false => fixture.files.write_deferred(&record).unwrap(),
+        }
+        let stored = record.next.map(|blob| read_blob(&data_directory, blob));
+        assert!(stored == expected.clone().map(Some), "{is_restarted}");
+        assert_eq!(fixture.list_paths(STEP_EXTENSION), [] as [PathBuf; 0]);
+    }
 }

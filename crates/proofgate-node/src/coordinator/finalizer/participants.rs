@@ -106,8 +106,7 @@ impl ParticipantWriter {
             let bytes = run_blocking(move || participants.encode()).await;
             return self.blobs.store_blob(bytes.into()).await;
         };
-        let permit = self.blobs.reserve_write(blob.length).await?;
-        let write = (self.blobs).run_write(blob, permit, move |files| {
+        let write = (self.blobs).run_write(blob, move |files| {
             files.write_participants(blob, &participants, file)
         });
         write.await.map(|()| blob)

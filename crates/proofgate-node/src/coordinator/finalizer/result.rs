@@ -101,7 +101,7 @@ fn apply_and_evaluate(
 pub(super) async fn compute_result(
     sums: SealedSums,
     inputs: ResultInputs,
-    blobs: &BlobStore,
+    blobs: &Arc<BlobStore>,
     distributor: &Arc<ResultDistributor>,
 ) -> Result<AuditedResult, Failure> {
     let ResultInputs {
@@ -157,11 +157,9 @@ pub(super) async fn compute_result(
         )?;
         Ok((aggregate, Some(step)))
     };
-    let ((aggregate, compact_step), model, optimizer_state) = tokio::try_join!(
-        store_derivation_inputs,
-        blobs.store_blob(next.model.as_bytes().clone()),
-        blobs.store_blob(next.optimizer_state.as_bytes().clone())
-    )?;
+    let store_model = blobs.store_model(&announcement.statement, &next);
+    let ((aggregate, compact_step), [model, optimizer_state]) =
+        tokio::try_join!(store_derivation_inputs, store_model)?;
     let state = ModelState {
         model,
         optimizer_state,
