@@ -30,24 +30,23 @@ def get_percentile(values: list[float], percent: int) -> float:
     return sorted(values)[math.ceil(len(values) * percent / 100) - 1]
 
 
-def pin_verifiers(simulator_pid: int, cores: set[int]) -> None:
-    """Confines every thread of the simulator's verifiers to `cores`."""
+def pin_nodes(simulator_pid: int, roles: list[str], cores: set[int]) -> None:
+    """Confines every thread of the simulator's nodes with `roles` to `cores`."""
     for children in Path(f"/proc/{simulator_pid}/task").glob("*/children"):
         with suppress(FileNotFoundError, ProcessLookupError):
             for pid in children.read_text().split():
-                if Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:2] == ["verifier"]:
+                if set(Path(f"/proc/{pid}/cmdline").read_text().split("\0")[1:2]) & set(roles):
                     for thread in Path(f"/proc/{pid}/task").iterdir():
                         os.sched_setaffinity(int(thread.name), cores)
 
 
-def run_simulation(command: list[str | Path], verifier_core_count: int | None) -> None:
-    """Runs `command`. The verifiers get `verifier_core_count` dedicated cores, if it is set."""
+def run_simulation(command: list[str | Path], roles: list[str], core_count: int) -> None:
+    """Runs `command`. The nodes with `roles` get `core_count` dedicated cores, unless that is 0."""
     cores = sorted(os.sched_getaffinity(0))
-    verifier_cores = set(cores[: verifier_core_count or 0])
-    other_cores = ",".join(str(core) for core in cores if core not in verifier_cores)
+    other_cores = ",".join(map(str, cores[core_count:]))
     simulator = subprocess.Popen(["taskset", "-c", other_cores, *command], stdout=sys.stderr)
-    while verifier_cores and simulator.poll() is None:
-        pin_verifiers(simulator.pid, verifier_cores)
+    while core_count and simulator.poll() is None:
+        pin_nodes(simulator.pid, roles, set(cores[:core_count]))
         time.sleep(PINNING_INTERVAL_S)
     simulator.wait()
 
@@ -103,7 +102,7 @@ def main() -> int:
             cluster_directory = Path(directory, "cluster")
             outputs += ["--keep", cluster_directory]
             command = [arguments.binary.resolve(), "simulate", workload, *outputs]
-            run_simulation(command, arguments.verifier_cores)
+            run_simulation(command, ["verifier"], arguments.verifier_cores or 0)
             report, rounds = json.loads(report_path.read_text()), read_rounds(history_path)
             stage_times = read_stage_times(cluster_directory)
         for figures in report["rounds"]:

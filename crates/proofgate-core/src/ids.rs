@@ -156,6 +156,11 @@ impl Role {
         Self::Operator,
     ];
 
+    /// Returns whether the role belongs to the service, and not to one of its clients.
+    pub fn is_node(self) -> bool {
+        !matches!(self, Self::Bank | Self::Operator)
+    }
+
     /// Returns the name of the role in lower case.
     pub fn as_str(self) -> &'static str {
         match self {

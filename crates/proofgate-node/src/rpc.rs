@@ -36,6 +36,7 @@ define_rpcs! {
     ListRenewedClients -> Vec<Principal>, [Coordinator, Ingest], MIB, MIB;
     AdmitUpload -> Admission, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ListHeldBodies -> Vec<(SubmissionId, bool)>, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, 16 * MIB;
+    GetBankSilence -> u64, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ProposeBatches -> u64, [Coordinator, Ingest], 8 * MIB, SMALL_MESSAGE_BYTES;
     TakeProofs -> Option<OfferedProofs>, [Coordinator, Verifier], 16 * MIB, 64 * MIB;
     LeaseWork -> Option<Lease>, [Coordinator, Verifier], SMALL_MESSAGE_BYTES, MIB;
@@ -171,6 +172,10 @@ pub struct HeartbeatResponse {
 /// Asks a coordinator for the bodies of a round that the log lists at the caller, each with whether it is folded or refused.
 #[derive(Clone, Debug)]
 pub struct ListHeldBodies(pub RoundId);
+
+/// Asks an ingest role for the milliseconds since it last heard from a bank, or `u64::MAX`.
+#[derive(Clone, Debug)]
+pub struct GetBankSilence(pub proofgate_core::BankId);
 
 /// Asks any coordinator whether the caller should store a body. The answer waits briefly for the header.
 #[derive(Clone, Debug)]

@@ -8,7 +8,11 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_transport::Router;
-use tokio::{sync::watch, task::yield_now, time::Instant};
+use tokio::{
+    sync::{Semaphore, watch},
+    task::yield_now,
+    time::Instant,
+};
 
 use crate::recent_event::RecentEvent;
 
@@ -34,16 +38,16 @@ impl BankRuntimeProbes {
         let process = Arc::downgrade(&self.process);
         // A thread's sleep costs one wake-up, and a runtime's timer two.
         std::thread::spawn(move || ProcessProbe::watch_process(&process));
-        let requests = self.requests.clone();
+        let (requests, handshakes) = (self.requests.clone(), self.handshakes.clone());
         router
             .add_bank_task(move || {
                 requests
                     .lock()
                     .push_mut(Arc::default())
                     .clone()
-                    .answer_probes()
+                    .answer_probes(None)
             })
-            .add_handshake_task(self.handshakes.clone().answer_probes())
+            .add_handshake_task(move |turns| handshakes.clone().answer_probes(Some(turns)))
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -106,13 +110,16 @@ impl SchedulingProbe {
         (self.requested_at.borrow()).is_some_and(|instant| instant.elapsed() > SLOW_PROBE)
     }
 
-    /// Measures the runtime on which it is spawned.
-    async fn answer_probes(self: Arc<Self>) -> Infallible {
+    /// Measures the runtime on which it is spawned, and the wait for one of `turns`.
+    async fn answer_probes(self: Arc<Self>, turns: Option<Arc<Semaphore>>) -> Infallible {
         let mut requests = self.requested_at.subscribe();
         loop {
             _ = requests.wait_for(Option::is_some).await;
             // A wake-up from another thread overtakes the tasks that wait in a worker's queue.
             yield_now().await;
+            if let Some(turns) = &turns {
+                drop(turns.acquire().await);
+            }
             if self.is_overdue() {
                 self.last_delay.record_occurrence();
             }
@@ -133,7 +140,7 @@ mod tests {
         assert!(!probe.check_overload());
         sleep(SLOW_PROBE * 2).await;
         assert!(probe.check_overload());
-        tokio::spawn(probe.clone().answer_probes());
+        tokio::spawn(probe.clone().answer_probes(None));
         sleep(OVERLOAD_WINDOW / 2).await;
         assert!(probe.check_overload());
         sleep(OVERLOAD_WINDOW).await;

@@ -43,8 +43,8 @@ struct Handshakes {
 }
 
 /// One pending handshake. It is removed on drop.
-pub(crate) struct HandshakeEntry<'a> {
-    table: &'a HandshakeCounts,
+pub(crate) struct HandshakeEntry {
+    table: Arc<HandshakeCounts>,
     source: IpAddr,
     is_extended: bool,
 }
@@ -57,11 +57,11 @@ fn to_source(address: IpAddr) -> IpAddr {
 }
 
 impl HandshakeCounts {
-    pub fn add_handshake(&self, address: IpAddr) -> HandshakeEntry<'_> {
+    pub fn add_handshake(self: &Arc<Self>, address: IpAddr) -> HandshakeEntry {
         let source = to_source(address);
         *self.0.lock().counts.entry(source).or_default() += 1;
         HandshakeEntry {
-            table: self,
+            table: self.clone(),
             source,
             is_extended: false,
         }
@@ -82,7 +82,7 @@ impl HandshakeCounts {
     }
 }
 
-impl HandshakeEntry<'_> {
+impl HandshakeEntry {
     /// Returns whether it may outlast the short timeout while `max_handshakes` are pending. Stalled handshakes look
     /// like those of distant banks, so half may. A further quarter is for the addresses that have authenticated.
     pub fn try_extend(&mut self, max_handshakes: usize) -> bool {
@@ -102,7 +102,7 @@ impl HandshakeEntry<'_> {
     }
 }
 
-impl Drop for HandshakeEntry<'_> {
+impl Drop for HandshakeEntry {
     fn drop(&mut self) {
         let mut state = self.table.0.lock();
         state.extended_count -= usize::from(self.is_extended);
@@ -121,13 +121,20 @@ pub(crate) struct ConnectionTable {
     pub max_handshakes: usize,
     max_connections: usize,
     next_key: AtomicU64,
-    /// The oldest is first.
-    connections: Mutex<BTreeMap<u64, OpenConnection>>,
+    files: Mutex<Files>,
 }
 
-/// The entry of one connection. It is removed on drop.
-pub(crate) struct TableEntry<'a> {
-    table: &'a ConnectionTable,
+/// The oldest entry of each map is first.
+#[derive(Default)]
+struct Files {
+    connections: BTreeMap<u64, OpenConnection>,
+    /// The handshakes that use a file which no connection needs.
+    loans: BTreeMap<u64, oneshot::Sender<()>>,
+}
+
+/// The entry of one connection or loan. It is removed on drop.
+pub(crate) struct TableEntry {
+    table: Arc<ConnectionTable>,
     key: u64,
     /// Completes when the connection must close to make room for a newer one.
     pub evicted: oneshot::Receiver<()>,
@@ -144,16 +151,26 @@ impl ConnectionTable {
             max_handshakes: reserve,
             max_connections: file_limit.saturating_sub(2 * reserve).max(1),
             next_key: AtomicU64::new(0),
-            connections: Mutex::default(),
+            files: Mutex::default(),
         }
     }
 
-    /// Registers a connection. If the table is full, it evicts the newest one without a call, or else the oldest.
-    pub fn add_connection(&self, activity: Arc<Activity>) -> TableEntry<'_> {
-        let (sender, evicted) = oneshot::channel();
-        let key = self.next_key.fetch_add(1, Relaxed);
-        let mut connections = self.connections.lock();
-        if connections.len() >= self.max_connections {
+    /// Lends a free file to a handshake, until a connection needs it.
+    pub fn try_lend_file(self: &Arc<Self>) -> Option<TableEntry> {
+        let files = &mut *self.files.lock();
+        (files.connections.len() + files.loans.len() < self.max_connections).then(|| {
+            let (sender, entry) = self.create_entry();
+            files.loans.insert(entry.key, sender);
+            entry
+        })
+    }
+
+    /// Registers a connection. If the table is full, it evicts the newest loan, or else the newest connection without a
+    /// call, or else the oldest.
+    pub fn add_connection(self: &Arc<Self>, activity: Arc<Activity>) -> TableEntry {
+        let (sender, entry) = self.create_entry();
+        let Files { connections, loans } = &mut *self.files.lock();
+        if connections.len() + loans.len() >= self.max_connections && loans.pop_last().is_none() {
             // A bank's first connection is the one that it will use again; later ones served a hedge or a download.
             let mut candidates = connections
                 .iter()
@@ -165,18 +182,26 @@ impl ConnectionTable {
                 None => drop(connections.pop_first()),
             }
         }
-        connections.insert(key, (activity, sender));
-        TableEntry {
-            table: self,
-            key,
+        connections.insert(entry.key, (activity, sender));
+        entry
+    }
+
+    fn create_entry(self: &Arc<Self>) -> (oneshot::Sender<()>, TableEntry) {
+        let (sender, evicted) = oneshot::channel();
+        let entry = TableEntry {
+            table: self.clone(),
+            key: self.next_key.fetch_add(1, Relaxed),
             evicted,
-        }
+        };
+        (sender, entry)
     }
 }
 
-impl Drop for TableEntry<'_> {
+impl Drop for TableEntry {
     fn drop(&mut self) {
-        self.table.connections.lock().remove(&self.key);
+        let mut files = self.table.files.lock();
+        files.connections.remove(&self.key);
+        files.loans.remove(&self.key);
     }
 }
 
@@ -188,7 +213,7 @@ mod tests {
 
     #[test]
     fn authenticated_address_gets_the_longer_timeout_during_a_flood() {
-        let (table, to_address) = (HandshakeCounts::default(), |id| {
+        let (table, to_address) = (Arc::new(HandshakeCounts::default()), |id| {
             IpAddr::from([10, 0, 0, id])
         });
         table.record_success(to_address(99));
@@ -200,11 +225,25 @@ mod tests {
     }
 
     #[test]
+    fn connection_evicts_a_loan_and_a_loan_evicts_nothing() {
+        let table = Arc::new(ConnectionTable {
+            max_connections: 2,
+            ..ConnectionTable::new()
+        });
+        let mut connection = table.add_connection(Arc::default());
+        let mut loan = table.try_lend_file().unwrap();
+        assert!(table.try_lend_file().is_none());
+        let _second = table.add_connection(Arc::default());
+        assert_eq!(loan.evicted.try_recv(), Err(TryRecvError::Closed));
+        assert_eq!(connection.evicted.try_recv(), Err(TryRecvError::Empty));
+    }
+
+    #[test]
     fn full_table_evicts_the_newest_idle_connection_past_its_grace() {
-        let table = ConnectionTable {
+        let table = Arc::new(ConnectionTable {
             max_connections: GRACE_DIVISOR,
             ..ConnectionTable::new()
-        };
+        });
         let activities: Vec<Arc<Activity>> = (0..=GRACE_DIVISOR).map(|_| Arc::default()).collect();
         let _call = activities[GRACE_DIVISOR - 2].start_call();
         let add_connection = |activity| table.add_connection(activity);

@@ -16,7 +16,7 @@ use futures::{
 use h2::{SendStream, client::ResponseFuture};
 use http::{HeaderMap, Request, Response, Uri, header};
 use parking_lot::{Mutex, RwLock};
-use proofgate_core::{Principal, Role, TaskId};
+use proofgate_core::{Principal, TaskId};
 use tokio::{runtime::Handle, sync::oneshot, time::Instant};
 use tonic::{Code, Status};
 
@@ -104,7 +104,7 @@ impl Client {
     /// Creates a client. Without `proxy`, a bank or an operator follows `HTTPS_PROXY` and `NO_PROXY`.
     /// A node does not, so that a machine-wide setting cannot redirect the traffic of the service.
     pub fn new(identity: &Identity, proxy: Option<&Proxy>) -> Self {
-        let is_node = !matches!(identity.get_principal().role, Role::Bank | Role::Operator);
+        let is_node = identity.get_principal().role.is_node();
         let proxy_rule = match proxy {
             None if !is_node => ProxyRule::read_environment(),
             _ => ProxyRule::Configured(proxy.cloned()),

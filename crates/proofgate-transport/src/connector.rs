@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use http::uri::Authority;
 use parking_lot::Mutex;
-use proofgate_core::{Role, timeouts::MAX_CLIENT_ROUND_TRIP};
+use proofgate_core::timeouts::MAX_CLIENT_ROUND_TRIP;
 use tokio::{
     io::AsyncBufReadExt,
     sync::Semaphore,
@@ -110,7 +110,7 @@ pub(crate) async fn open_connection(
     let chain = stream.get_ref().1.peer_certificates();
     let (identity, chain) = (identity.clone(), chain.ok_or("no certificate")?.to_vec());
     // A bank or an operator believes only what coordinators have signed.
-    let is_node = !matches!(identity.get_principal().role, Role::Bank | Role::Operator);
+    let is_node = identity.get_principal().role.is_node();
     let (sender, mut connection) = h2::client::Builder::new()
         .initial_window_size(RESPONSE_WINDOW)
         .initial_connection_window_size(profile.connection_window.max(2 * RESPONSE_WINDOW))

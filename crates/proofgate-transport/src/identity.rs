@@ -397,6 +397,9 @@ impl CertificateFiles {
             .with_custom_certificate_verifier(Arc::new(NodeVerifier::new(roots, &PROVIDER)))
             .with_client_cert_resolver(resolver.clone());
         client_config.alpn_protocols = vec![b"h2".to_vec()];
+        if peer.principal.role.is_node() {
+            (client_config.alpn_protocols).push(crate::wire::NODE_PROTOCOL.into());
+        }
         client_config.resumption = Resumption::disabled();
         let builder = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])?;

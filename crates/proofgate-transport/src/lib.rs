@@ -11,6 +11,7 @@ mod connector;
 mod diagnosis;
 mod dial;
 mod download;
+mod handshake;
 mod hedge;
 mod identity;
 mod inbox;

@@ -1,6 +1,6 @@
 //! What all connections of one process share about its peers.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
 use proofgate_core::{CommitteeChain, CoordinatorId, Principal, Role};
@@ -20,6 +20,8 @@ pub enum PeerGroup {
 #[derive(Default)]
 pub struct Peers {
     traffic: Mutex<BTreeMap<PeerGroup, Arc<Traffic>>>,
+    /// When each bank last completed a handshake, or started or ended a call.
+    contact_times: Mutex<BTreeMap<Principal, Instant>>,
     committees: Mutex<Option<CommitteeChain>>,
 }
 
@@ -32,6 +34,17 @@ impl Peers {
                 .iter()
                 .map(|(&group, it)| (group, it.get_byte_counts())),
         )
+    }
+
+    /// Returns when `bank` last completed a handshake with this process, or started or ended a call.
+    pub fn find_contact_time(&self, bank: Principal) -> Option<Instant> {
+        self.contact_times.lock().get(&bank).copied()
+    }
+
+    pub(crate) fn record_contact(&self, peer: Principal) {
+        if peer.role == Role::Bank {
+            self.contact_times.lock().insert(peer, Instant::now());
+        }
     }
 
     /// Records verified `committees`, unless later ones are known. Raft's membership and a node's

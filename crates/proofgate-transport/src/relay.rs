@@ -33,7 +33,7 @@ use crate::{
     profile::get_profile,
     proxy::ProxyRule,
     socket::tune_socket,
-    wire::RELAY_PROTOCOL,
+    wire::{NODE_PROTOCOL, RELAY_PROTOCOL},
 };
 
 /// The most tunnels of one node through one relay. A path can visit a relay repeatedly, which multiplies its traffic.
@@ -228,7 +228,7 @@ pub(crate) async fn open_tunnel(
     [relay, next]: [&Endpoint; 2],
 ) -> Result<TcpStream, BoxError> {
     let mut config = config.clone();
-    config.alpn_protocols = vec![RELAY_PROTOCOL.into()];
+    config.alpn_protocols = vec![RELAY_PROTOCOL.into(), NODE_PROTOCOL.into()];
     let name = format_dns_name(relay.principal).try_into()?;
     let mut stream = TlsConnector::from(Arc::new(config))
         .connect(name, socket)

@@ -11,8 +11,9 @@ use futures::{
     FutureExt, TryFutureExt,
     future::{BoxFuture, OptionFuture},
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use proofgate_core::{Role, TaskId};
+use tokio::sync::Semaphore;
 use tonic::Status;
 
 use crate::{
@@ -28,6 +29,8 @@ type Handler = dyn Fn(Caller, MessageReader, Responder) -> BoxFuture<'static, ()
 
 type Guard =
     Box<dyn Fn(Peer, &'static str) -> BoxFuture<'static, Result<(), Status>> + Send + Sync>;
+
+type HandshakeTask = dyn Fn(Arc<Semaphore>) -> BoxFuture<'static, ()> + Send + Sync;
 
 type Observer = Box<dyn Fn(&Peer, &Status) + Send + Sync>;
 
@@ -65,7 +68,7 @@ pub struct Router {
     hooks: Arc<Hooks>,
     pub(crate) relays: Option<Relays>,
     pub(crate) bank_tasks: Vec<Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>>,
-    pub(crate) handshake_tasks: Mutex<Vec<BoxFuture<'static, ()>>>,
+    pub(crate) handshake_tasks: Vec<Box<HandshakeTask>>,
 }
 
 /// The procedures that each task has for itself, with its own guard. Clones share them.
@@ -158,9 +161,12 @@ impl Router {
         self
     }
 
-    /// Adds a `task` that runs on the threads of TLS handshakes.
-    pub fn add_handshake_task(mut self, task: impl Future + Send + 'static) -> Self {
-        self.handshake_tasks.get_mut().push(task.map(drop).boxed());
+    /// Runs the task of `create_task` on the threads of banks' TLS handshakes. It gets the turns for which those wait.
+    pub fn add_handshake_task<Fut: Future + Send + 'static>(
+        mut self,
+        create_task: impl Fn(Arc<Semaphore>) -> Fut + Send + Sync + 'static,
+    ) -> Self {
+        (self.handshake_tasks).push(Box::new(move |turns| create_task(turns).map(drop).boxed()));
         self
     }
 

@@ -16,6 +16,8 @@ pub(crate) struct Runtimes {
     pub nodes: Handle,
     /// They also serve the bulk connections of nodes.
     pub banks: Vec<Handle>,
+    /// Reads each ClientHello, and runs the handshakes of nodes.
+    pub acceptor: Handle,
     pub handshakes: Handle,
 }
 
@@ -43,12 +45,14 @@ impl Runtimes {
                 _ = rustix::process::nice(HANDSHAKE_NICENESS);
             }
         });
+        let acceptor = start_runtime("acceptor", 1, || {});
         let runtimes = Self {
+            acceptor: acceptor.handle().clone(),
             nodes,
             banks: banks.iter().map(|it| it.handle().clone()).collect(),
             handshakes: handshakes.handle().clone(),
         };
-        banks.push(handshakes);
+        banks.extend([acceptor, handshakes]);
         (runtimes, RuntimeGuard(banks))
     }
 }

@@ -1,8 +1,7 @@
-//! The accept loop, and the access checks of each request.
+//! The sessions of a server, and the access checks of each request.
 
 use std::{
     net::SocketAddr,
-    pin::pin,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -16,20 +15,19 @@ use futures::{
 };
 use proofgate_core::{Role, timeouts::STALL_TIMEOUT};
 use tokio::{
-    io::Interest,
-    net::{TcpListener, TcpStream},
+    net::TcpListener,
     runtime::Handle,
-    sync::{Notify, OwnedSemaphorePermit, Semaphore},
-    task::{JoinSet, yield_now},
-    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+    sync::{Notify, Semaphore},
+    time::{Instant, sleep, sleep_until},
 };
-use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_rustls::server::TlsStream;
 use tonic::Status;
 
 use crate::{
     BankLimits, Identity, Peer, RequestPermit, Router,
-    capacity::{ConnectionTable, HandshakeCounts, HandshakeEntry},
+    capacity::ConnectionTable,
     dial::BoxError,
+    handshake::{ClientHello, HandshakeScheduler, OpenedConnection},
     keepalive::{Activity, MonitoredStream},
     limits::{BankTable, BankUsage},
     pacing::{Pacer, TrafficReporter},
@@ -37,20 +35,10 @@ use crate::{
     profile::get_profile,
     responder::{Caller, Responder},
     router::Route,
-    runtimes::{RuntimeGuard, Runtimes},
-    socket::configure_socket,
+    runtimes::Runtimes,
     wire::{BULK_PROTOCOL, MAX_HEADER_BYTES, Message, MessageReader, RELAY_PROTOCOL},
 };
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// The timeout that applies while `ConnectionTable::max_handshakes` are pending.
-const SATURATED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
-/// The same for a handshake that `HandshakeEntry::try_extend` refuses.
-const FLOOD_HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(250);
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-/// A full table of handshakes is saturated if at most this fraction succeeds per `ACCEPT_RETRY_INTERVAL`. Free
-/// slots are no sign of progress, since a client can close its own sockets.
-const MIN_SUCCESS_DIVISOR: usize = 100;
 /// The least time between two refusals on a bank's connection, which bounds the cost of a resend loop.
 const MIN_REFUSAL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_NODE_STREAMS: u32 = 65_536;
@@ -62,12 +50,8 @@ struct Server {
     identity: Identity,
     router: Router,
     banks: BankTable,
-    connections: ConnectionTable,
+    connections: Arc<ConnectionTable>,
     authorizer: Authorizer,
-    handshakes_saturated: Notify,
-    handshake_counts: HandshakeCounts,
-    /// The turns for the answer to a client's first message, which is most of a handshake's work.
-    handshake_turns: Semaphore,
     runtimes: Runtimes,
     bank_connection_count: AtomicUsize,
     bulk_connection_count: AtomicUsize,
@@ -85,12 +69,6 @@ struct Session {
     pacer: Option<Arc<Pacer>>,
 }
 
-/// What a peer has opened with its handshake.
-enum Accepted {
-    Session(Box<Session>),
-    Tunnel(Peer, Box<TlsStream<MonitoredStream>>),
-}
-
 /// Serves `router` on `listener`. The future never completes, and dropping it closes every connection.
 ///
 /// The call needs a Tokio runtime, and starts the threads for handshakes and for banks.
@@ -106,143 +84,39 @@ pub fn serve(
         identity,
         router,
         banks: BankTable::new(limits),
-        connections: ConnectionTable::new(),
+        connections: ConnectionTable::new().into(),
         authorizer,
-        handshakes_saturated: Notify::new(),
-        handshake_counts: HandshakeCounts::default(),
-        handshake_turns: Semaphore::new(runtimes.handshakes.metrics().num_workers()),
         runtimes,
         bank_connection_count: AtomicUsize::default(),
         bulk_connection_count: AtomicUsize::default(),
         pacer: Pacer::new(),
     });
-    accept_connections(listener, server, guard)
-}
-
-async fn accept_connections(listener: TcpListener, server: Arc<Server>, _guard: RuntimeGuard) {
     let (router, runtimes) = (&server.router, &server.runtimes);
     for runtime in &runtimes.banks {
         (router.bank_tasks.iter()).for_each(|create_task| drop(runtime.spawn(create_task())));
     }
-    (router.handshake_tasks.lock().drain(..))
-        .for_each(|task| drop(runtimes.handshakes.spawn(task)));
-    let max_handshakes = server.connections.max_handshakes;
-    let handshakes = Arc::new(Semaphore::new(max_handshakes));
-    let mut checked_at = Instant::now();
-    loop {
-        if handshakes.available_permits() == 0 && checked_at.elapsed() >= ACCEPT_RETRY_INTERVAL {
-            checked_at = Instant::now();
-            let success_count = server.handshake_counts.take_success_count();
-            if success_count <= max_handshakes / MIN_SUCCESS_DIVISOR {
-                server.handshakes_saturated.notify_waiters();
-            }
-        }
-        let permit = timeout(ACCEPT_RETRY_INTERVAL, handshakes.clone().acquire_owned()).await;
-        let Ok(Ok(permit)) = permit else { continue };
-        match listener.accept().await {
-            Ok((socket, address)) => {
-                runtimes
-                    .handshakes
-                    .spawn(server.clone().serve_socket(socket, address, permit));
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection");
-                server.handshakes_saturated.notify_waiters();
-                sleep(ACCEPT_RETRY_INTERVAL).await;
-            }
-        }
+    let turns = Arc::new(Semaphore::new(runtimes.handshakes.metrics().num_workers()));
+    for create_task in &router.handshake_tasks {
+        runtimes.handshakes.spawn(create_task(turns.clone()));
+    }
+    let scheduler = Arc::new(HandshakeScheduler {
+        connections: server.connections.clone(),
+        turns,
+        acceptor_runtime: runtimes.acceptor.clone(),
+        queue_runtime: runtimes.handshakes.clone(),
+        counts: Arc::default(),
+        saturated: Notify::new(),
+        open_connection: Box::new(move |hello, address| {
+            server.clone().open_connection(hello, address).boxed()
+        }),
+    });
+    async move {
+        let _guard = guard;
+        scheduler.accept_sockets(listener).await;
     }
 }
 
 impl Server {
-    async fn serve_socket(
-        self: Arc<Self>,
-        socket: TcpStream,
-        address: SocketAddr,
-        handshake_permit: OwnedSemaphorePermit,
-    ) {
-        // Boxed, so that an established connection does not retain the state of its handshake.
-        let (accepted, runtime) = match Box::pin(self.run_handshake(socket, address)).await {
-            Ok(accepted) => accepted,
-            Err(error) => return tracing::debug!(%address, %error, "connection refused"),
-        };
-        self.handshake_counts.record_success(address.ip());
-        let peer = match &accepted {
-            Accepted::Session(session) => session.peer,
-            Accepted::Tunnel(peer, _) => *peer,
-        };
-        let serve = async move {
-            // Until this task runs, the socket is not in the connection table.
-            drop(handshake_permit);
-            let reason = match accepted {
-                Accepted::Session(mut session) => self.serve_session(&mut session).await,
-                Accepted::Tunnel(_, stream) => Box::pin(self.serve_tunnel(peer, *stream)).await,
-            };
-            tracing::debug!(peer = %peer.principal, %reason, "connection closed");
-        };
-        // The set cancels the session when the runtime of handshakes ends.
-        let mut task = JoinSet::new();
-        task.spawn_on(serve, &runtime);
-        task.join_next().await;
-    }
-
-    /// Only the time in which the server waits for the client can end a handshake. A burst waits for its turns instead, and the
-    /// handshakes that have had one finish first. Otherwise all would advance together, and expire together.
-    async fn run_handshake(
-        &self,
-        socket: TcpStream,
-        address: SocketAddr,
-    ) -> Result<(Accepted, Handle), BoxError> {
-        let mut entry = self.handshake_counts.add_handshake(address.ip());
-        let mut stream = configure_socket(socket, Arc::default())?;
-        stream.move_to_runtime(&self.runtimes.handshakes)?;
-        let (socket, mut start) = (stream.get_socket(), Instant::now());
-        self.run_until_expiry(socket.readable(), start, &mut entry)
-            .await??;
-        let queued_at = Instant::now();
-        let turn = self.handshake_turns.acquire().await?;
-        // This returns after the tasks whose clients have answered.
-        yield_now().await;
-        start += queued_at.elapsed();
-        if socket.ready(Interest::READABLE).await?.is_read_closed() {
-            return Err("the client has closed the connection".into());
-        }
-        let is_remote = !address.ip().to_canonical().is_loopback();
-        let mut session = pin!(self.open_session(stream, is_remote));
-        if let Some(result) = session.as_mut().now_or_never() {
-            return result;
-        }
-        drop(turn);
-        self.run_until_expiry(session, start, &mut entry).await?
-    }
-
-    /// Runs `step` of a handshake that has waited for its client since `start`.
-    async fn run_until_expiry<T>(
-        &self,
-        step: impl Future<Output = T>,
-        start: Instant,
-        entry: &mut HandshakeEntry<'_>,
-    ) -> Result<T, BoxError> {
-        let expired = async {
-            sleep_until(start + FLOOD_HANDSHAKE_TIMEOUT).await;
-            let saturated = || {
-                timeout_at(
-                    start + HANDSHAKE_TIMEOUT,
-                    self.handshakes_saturated.notified(),
-                )
-            };
-            while saturated().await.is_ok()
-                && start.elapsed() < SATURATED_HANDSHAKE_TIMEOUT
-                && entry.try_extend(self.connections.max_handshakes)
-            {}
-        };
-        tokio::select! {
-            biased;
-            result = step => Ok(result),
-            () = expired => Err("the handshake timed out".into()),
-        }
-    }
-
     fn choose_runtime(&self, peer: Peer, protocol: Option<&[u8]>) -> Handle {
         let banks = &self.runtimes.banks;
         match peer.principal.role {
@@ -256,15 +130,14 @@ impl Server {
         }
     }
 
-    async fn open_session(
-        &self,
-        stream: MonitoredStream,
-        is_remote: bool,
-    ) -> Result<(Accepted, Handle), BoxError> {
-        let activity = stream.activity.clone();
+    async fn open_connection(
+        self: Arc<Self>,
+        hello: ClientHello,
+        address: SocketAddr,
+    ) -> Result<OpenedConnection, BoxError> {
+        let activity = hello.io.activity.clone();
         let credentials = self.identity.refresh_credentials();
-        let acceptor = TlsAcceptor::from(credentials.server_config.clone());
-        let mut stream = acceptor.accept(stream).await?;
+        let mut stream = hello.into_stream(credentials.server_config.clone()).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let peer = parse_certificate(chain.first().ok_or("no certificate")?)?;
         let expiry = Expiry::from_chain(chain, &credentials.authorities)?;
@@ -273,13 +146,20 @@ impl Server {
         let distrusted = async move { identity.wait_until_distrusted(credentials, chain).await };
         let runtime = self.choose_runtime(peer, stream.get_ref().1.alpn_protocol());
         stream.get_mut().0.move_to_runtime(&runtime)?;
+        self.identity.get_peers().record_contact(peer.principal);
         let peer_traffic = self.identity.get_peers().get_traffic(peer.principal);
         stream.get_mut().0.peer_traffic = Some(peer_traffic);
         if stream.get_ref().1.alpn_protocol() == Some(RELAY_PROTOCOL.as_bytes()) {
-            return Ok((Accepted::Tunnel(peer, Box::new(stream)), runtime));
+            let serve = async move { self.serve_tunnel(peer, stream).await }.boxed();
+            return Ok(OpenedConnection {
+                peer,
+                runtime,
+                serve,
+            });
         }
         let bank = (peer.principal.role == Role::Bank).then(|| self.banks.get_usage(peer));
         stream.get_mut().0.read_ahead.coalesces = bank.is_some();
+        let is_remote = !address.ip().to_canonical().is_loopback();
         let pacer = (bank.is_some() && is_remote).then(|| self.pacer.clone());
         stream.get_mut().0.traffic_reporter = pacer.clone().map(TrafficReporter::new);
 
@@ -300,7 +180,7 @@ impl Server {
                 .max_pending_accept_reset_streams(MAX_NODE_STREAMS as usize)
                 .max_local_error_reset_streams(None),
         };
-        let session = Session {
+        let mut session = Session {
             connection: builder.handshake(stream).await?,
             peer,
             certificate_expiry: expiry.get_earliest(),
@@ -309,13 +189,22 @@ impl Server {
             activity,
             pacer,
         };
-        Ok((Accepted::Session(Box::new(session)), runtime))
+        let serve = async move { self.serve_session(&mut session).await }.boxed();
+        Ok(OpenedConnection {
+            peer,
+            runtime,
+            serve,
+        })
     }
 
     /// Relays the connection of a node, and returns the reason to close it.
     async fn serve_tunnel(&self, peer: Peer, stream: TlsStream<MonitoredStream>) -> BoxError {
-        let is_node = !matches!(peer.principal.role, Role::Bank | Role::Operator);
-        let Some(relays) = self.router.relays.as_ref().filter(|_| is_node) else {
+        let Some(relays) = self
+            .router
+            .relays
+            .as_ref()
+            .filter(|_| peer.principal.role.is_node())
+        else {
             return "only coordinators relay, and only for nodes".into();
         };
         let wait_for_denial = async {
@@ -379,8 +268,11 @@ impl Server {
                     };
                     let call = (route.handler)(caller, reader, responder);
                     let active_call = session.activity.start_call();
+                    let (identity, peer) = (self.identity.clone(), session.peer.principal);
                     tokio::spawn(permit.attach_to(async move {
+                        identity.get_peers().record_contact(peer);
                         call.await;
+                        identity.get_peers().record_contact(peer);
                         drop(active_call);
                     }));
                 }
@@ -403,7 +295,7 @@ impl Server {
         request: &http::Request<h2::RecvStream>,
     ) -> Result<(Arc<Route>, RequestPermit), Status> {
         let (role, path) = (session.peer.principal.role, request.uri().path());
-        if matches!(role, Role::Bank | Role::Operator) {
+        if !role.is_node() {
             crate::wire::check_protocol_version(request.headers())?;
         }
         let task = crate::wire::parse_task(request.headers())?;

@@ -14,6 +14,8 @@ use crate::{Rpc, inbox::Inbox};
 pub(crate) const RELAY_PROTOCOL: &str = "proofgate-relay";
 /// The ALPN name of HTTP/2 on a connection of [`BulkClients`](crate::BulkClients).
 pub(crate) const BULK_PROTOCOL: &[u8] = b"proofgate-bulk";
+/// The ALPN name that a node adds to its ClientHello, so that its handshake precedes those of banks. No server selects it.
+pub(crate) const NODE_PROTOCOL: &[u8] = b"proofgate-node";
 pub(crate) const CONTENT_TYPE: HeaderValue = HeaderValue::from_static("application/grpc+proto");
 /// The version of the protocol that this release implements, and the minimum for a bank or an operator.
 pub const PROTOCOL_VERSION: u32 = 4;

@@ -7,7 +7,8 @@ mod fixture;
 use std::{net::Ipv4Addr, time::Duration};
 
 use fixture::*;
-use futures::future::select_all;
+use futures::future::{join_all, select_all};
+use proofgate_transport::Client;
 use rlimit::Resource;
 use tokio::{
     io::AsyncReadExt,
@@ -21,14 +22,19 @@ const FILE_LIMIT: u64 = 512;
 
 static FILE_LIMIT_LOCK: Mutex<()> = Mutex::const_new(());
 
+fn start_limited_server() -> (Consortium, Server) {
+    let (soft_limit, hard_limit) = Resource::NOFILE.get().unwrap();
+    Resource::NOFILE.set(FILE_LIMIT, hard_limit).unwrap();
+    let started = start_default_server();
+    Resource::NOFILE.set(soft_limit, hard_limit).unwrap();
+    started
+}
+
 /// Opens 140 stalled sockets from `address_count` loopback addresses, and returns whether one of the first
 /// `watched_count` is closed within 2 s.
 async fn is_flood_closed_early(address_count: u8, watched_count: usize) -> bool {
     let _exclusive = FILE_LIMIT_LOCK.lock().await;
-    let (soft_limit, hard_limit) = Resource::NOFILE.get().unwrap();
-    Resource::NOFILE.set(FILE_LIMIT, hard_limit).unwrap();
-    let (consortium, server) = start_default_server();
-    Resource::NOFILE.set(soft_limit, hard_limit).unwrap();
+    let (consortium, server) = start_limited_server();
     let mut is_early = false;
     // The usual timeout is 2 s, so one shorter attempt shows the rule however loaded the machine is.
     for _ in 0..10 {
@@ -68,14 +74,32 @@ async fn stalled_handshakes_of_many_addresses_are_closed_early() {
     }
 }
 
+/// The server has 128 files for handshakes, and lends 256 more. The test holds every turn, so no bank's handshake runs.
+#[tokio::test]
+async fn handshake_of_a_node_precedes_the_waiting_handshakes_of_banks() {
+    let _exclusive = FILE_LIMIT_LOCK.lock().await;
+    let (consortium, server) = start_limited_server();
+    let turns = server.state.handshake_turns.get().unwrap();
+    let all_turns = turns.acquire_many(turns.available_permits() as u32).await;
+    let identity = consortium.issue_identity(BANK);
+    let banks = Vec::from_iter((0..200).map(|_| Client::new(&identity, None)));
+    let calls = join_all(banks.iter().map(|bank| server.call(bank, GetPeer())));
+    let call_as_node = async {
+        wait_until(|| banks.iter().all(|bank| bank.get_byte_counts().0 > 0)).await;
+        let node = consortium.create_client(NODE);
+        server.call(&node, GetPeer()).await.unwrap();
+        assert!(banks.iter().all(|bank| bank.get_byte_counts().1 == 0));
+        drop(all_turns);
+    };
+    let (results, ()) = tokio::join!(calls, call_as_node);
+    assert!(results.iter().all(Result::is_ok), "{results:?}");
+}
+
 /// The client frees a slot every 50 ms, for as long as the timeout of a table that is not saturated.
 #[tokio::test]
 async fn stalled_handshake_is_closed_early_although_slots_keep_becoming_free() {
     let _exclusive = FILE_LIMIT_LOCK.lock().await;
-    let (soft_limit, hard_limit) = Resource::NOFILE.get().unwrap();
-    Resource::NOFILE.set(FILE_LIMIT, hard_limit).unwrap();
-    let (_consortium, server) = start_default_server();
-    Resource::NOFILE.set(soft_limit, hard_limit).unwrap();
+    let (_consortium, server) = start_limited_server();
     let connect = async || TcpStream::connect(&server.endpoint.address).await.unwrap();
     let (start, mut first, mut others) = (Instant::now(), connect().await, Vec::new());
     for _ in 0..340 {

@@ -186,6 +186,7 @@ impl Ingest {
             .route_upload(self, upload::handle_upload)
             .route(self, reads::handle_read_body)
             .route(self, reads::handle_fetch)
+            .route(self, unreachable::handle_silence)
             .route(self, held_bodies::handle_list)
             .route(self, proof_queue::handle_take)
     }

@@ -8,15 +8,18 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    BankId, LatestRounds, Principal,
-    timeouts::{NODE_LOST_TIMEOUT, STALL_TIMEOUT},
+    BankId, LatestRounds, Principal, RoundId,
+    timeouts::{CALL_TIMEOUT, NODE_LOST_TIMEOUT, STALL_TIMEOUT},
 };
 use proofgate_proto::upload::Upload;
+use proofgate_transport::{Peer, Status, is_connection_failure};
+use tokio::time::Instant;
 
+use super::Ingest;
 use crate::{
     leader_connection::{LeaderConnection, ReceivedView},
-    node::Node,
     recent_event::RecentEvent,
+    rpc::GetBankSilence,
     view::{IngestView, is_up},
 };
 
@@ -54,63 +57,82 @@ impl UnreachableNodes {
         event.is_within(NODE_LOST_TIMEOUT)
     }
 
-    /// Records the nodes that a bank's completed `upload` names.
-    pub fn record_upload(&self, upload: &Upload, node: &Arc<Node>, leader: &Arc<LeaderConnection>) {
-        let (header, view) = (&upload.header.statement, &leader.get_state().view);
+    /// Returns the nodes that `MIN_BANK_COUNT` banks of `round` have not reached, if `bank` makes `node` one of them.
+    fn record_failure(&self, round: RoundId, node: Principal, bank: BankId) -> Option<Vec<String>> {
         let mut rounds = self.banks.lock();
-        let Some(banks_by_node) = rounds.get_or_create(header.get_round_id(), BTreeMap::new) else {
-            return;
-        };
-        let mut is_alarm_due = false;
-        for &node in &upload.unreachable_nodes {
-            if view
-                .find_ingest(node)
-                .is_some_and(|it| is_up(it.silent_ms) && !self.was_busy(it))
-            {
-                let banks = banks_by_node.entry(node).or_default();
-                is_alarm_due |= banks.insert(header.bank) && banks.len() == MIN_BANK_COUNT;
-            }
-        }
-        if is_alarm_due {
-            let nodes = banks_by_node.iter();
-            let nodes = nodes.filter(|(_, banks)| banks.len() >= MIN_BANK_COUNT);
-            let suspects =
-                Vec::from_iter(nodes.filter_map(|(&node, _)| view.find_ingest(node).cloned()));
-            tokio::spawn(report_suspects(
-                header.round,
-                suspects,
-                node.clone(),
-                leader.clone(),
-            ));
-        }
+        let banks_by_node = rounds.get_or_create(round, BTreeMap::new)?;
+        let banks = banks_by_node.entry(node).or_default();
+        (banks.insert(bank) && banks.len() == MIN_BANK_COUNT).then(|| {
+            let nodes = (banks_by_node.iter()).filter(|(_, banks)| banks.len() >= MIN_BANK_COUNT);
+            nodes.map(|(node, _)| node.to_string()).collect()
+        })
     }
 }
 
-/// The view still has a node as up just after it has died, so the alarm waits for a later one.
-async fn report_suspects(
-    round: u64,
-    suspects: Vec<IngestView>,
-    node: Arc<Node>,
-    leader: Arc<LeaderConnection>,
-) {
-    crate::failpoint::wait_while_armed("report_unreachable").await;
-    tokio::time::sleep(NODE_LOST_TIMEOUT).await;
-    let is_recent = |state: &ReceivedView| state.is_fresh();
-    let Some(state) = leader.wait_for_state(is_recent).await else {
-        return;
-    };
-    let is_running = |suspect: &&IngestView| {
-        let current = state.view.find_live_ingest(suspect.endpoint.principal);
-        current
-            .is_some_and(|current| current.incarnation == suspect.incarnation && !current.is_busy)
-    };
-    let running = suspects.iter().filter(is_running);
-    let names = Vec::from_iter(running.map(|it| it.endpoint.principal.to_string()));
-    if !names.is_empty() {
-        let message = format!(
-            "round {round}: at least {MIN_BANK_COUNT} banks uploaded here because they got no answer from {}, although the leader does; check the firewall and the advertised address there",
-            names.join(", ")
-        );
-        node.monitor.raise_alarm("unreachable_from_banks", message);
+pub(super) async fn handle_silence(
+    ingest: Arc<Ingest>,
+    _: Peer,
+    GetBankSilence(bank): GetBankSilence,
+) -> Result<u64, Status> {
+    let time = (ingest.node.identity.get_peers()).find_contact_time(bank.into());
+    Ok(time.map_or(u64::MAX, |it| it.elapsed().as_millis() as u64))
+}
+
+impl Ingest {
+    /// Checks each node that a bank's `upload` names as silent, in the background.
+    pub(super) fn check_silent_nodes(self: &Arc<Self>, upload: &Upload) {
+        let view = &self.leader_connection.get_state().view;
+        let suspects = view.ingest.iter().filter(|it| {
+            upload.unreachable_nodes.contains(&it.endpoint.principal)
+                && is_up(it.silent_ms)
+                && !self.unreachable_nodes.was_busy(it)
+        });
+        for suspect in suspects {
+            let (round, bank) = (
+                upload.header.statement.get_round_id(),
+                upload.header.statement.bank,
+            );
+            let check = self.clone().check_suspect(suspect.clone(), round, bank);
+            tokio::spawn(check);
+        }
+    }
+
+    /// A bank cannot tell a late answer from none. But its handshake, its call or the cancellation of that does arrive
+    /// at a node behind a full link or a busy CPU, so the suspect is asked once those have had their time.
+    async fn check_suspect(
+        self: Arc<Self>,
+        suspect: IngestView,
+        round: RoundId,
+        bank: BankId,
+    ) -> Option<()> {
+        let (start, node) = (Instant::now(), suspect.endpoint.principal);
+        crate::failpoint::wait_while_armed("report_unreachable").await;
+        // The view still has a node as up just after it has died.
+        tokio::time::sleep(NODE_LOST_TIMEOUT).await;
+        let state = self
+            .leader_connection
+            .wait_for_state(ReceivedView::is_fresh)
+            .await?;
+        let current = state.view.find_live_ingest(node)?;
+        if current.incarnation != suspect.incarnation || self.unreachable_nodes.was_busy(current) {
+            return None;
+        }
+        let call = (self.node.client).call(&suspect.endpoint, GetBankSilence(bank), CALL_TIMEOUT);
+        let is_unreachable = match call.await {
+            Ok(silence_ms) => Duration::from_millis(silence_ms) > start.elapsed() + STALL_TIMEOUT,
+            Err(status) => is_connection_failure(&status),
+        };
+        if is_unreachable {
+            let names = self.unreachable_nodes.record_failure(round, node, bank)?;
+            let message = format!(
+                "round {}: at least {MIN_BANK_COUNT} banks uploaded here because they got no answer from {}, although the leader does; check the firewall and the advertised address there",
+                round.number,
+                names.join(", ")
+            );
+            self.node
+                .monitor
+                .raise_alarm("unreachable_from_banks", message);
+        }
+        Some(())
     }
 }

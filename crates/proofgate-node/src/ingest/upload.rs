@@ -197,6 +197,7 @@ impl OpenUpload {
             .open_round(self.upload.header.statement.get_round_id())
             .await?;
         if self.origin == Origin::Bank && !self.upload.is_query && !bodies.contains(self.id) {
+            ingest.check_silent_nodes(&self.upload);
             let request = (
                 self.key,
                 bodies.count_entries(self.id.bank) > 0,
@@ -305,11 +306,6 @@ impl OpenUpload {
             }
             (ingest.last_bytes).remove_upload(header.statement.get_round_id(), self.id.bank);
             (ingest.transfers).record_completion(self.id.bank, header.statement.get_round_id());
-            (ingest.unreachable_nodes).record_upload(
-                &self.upload,
-                &ingest.node,
-                &ingest.leader_connection,
-            );
         }
         // A whole body is stored even if its sender disconnects.
         let upload = self.clone();

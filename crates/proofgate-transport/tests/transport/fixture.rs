@@ -62,6 +62,7 @@ pub struct State {
     pub started_count: AtomicUsize,
     pub upload_results: Mutex<Vec<Result<Digest, Code>>>,
     pub revoked: Mutex<Option<Principal>>,
+    pub handshake_turns: std::sync::OnceLock<Arc<tokio::sync::Semaphore>>,
     pub bank_task_runtimes: Mutex<Vec<String>>,
 }
 
@@ -215,11 +216,15 @@ fn get_runtime_id() -> String {
 
 pub fn start_server(identity: Identity, address: SocketAddr, limits: BankLimits) -> Server {
     let state = Arc::new(State::default());
-    let task_state = state.clone();
+    let (task_state, turns_state) = (state.clone(), state.clone());
     let router = Router::new()
         .add_bank_task(move || {
             let task_state = task_state.clone();
             async move { task_state.bank_task_runtimes.lock().push(get_runtime_id()) }
+        })
+        .add_handshake_task(move |turns| {
+            _ = turns_state.handshake_turns.set(turns);
+            async {}
         })
         .route(&state, async |_, _, GetRuntimeId()| {
             Ok(get_runtime_id().into())

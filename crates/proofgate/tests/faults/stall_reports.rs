@@ -259,8 +259,7 @@ async fn known_issue_banks_that_upload_to_different_nodes_report_an_unreachable_
 
 /// Each bank reaches the first node, on a full link whose queue delays the answers by 3 s.
 #[tokio::test]
-#[should_panic(expected = "known issue: a node behind a full link is reported as unreachable")]
-async fn known_issue_node_behind_a_full_link_is_not_reported_as_unreachable_from_banks() {
+async fn node_behind_a_full_link_is_not_reported_as_unreachable_from_banks() {
     const DIMENSION: usize = 200_000;
     let mut setup = Setup::new(3, 0);
     setup.dimension = DIMENSION;
@@ -302,7 +301,7 @@ async fn known_issue_node_behind_a_full_link_is_not_reported_as_unreachable_from
     let result = tokio::time::timeout(Duration::from_secs(30), alarm).await;
     assert!(
         result.is_err(),
-        "known issue: a node behind a full link is reported as unreachable"
+        "a node behind a full link is reported as unreachable"
     );
 }
 

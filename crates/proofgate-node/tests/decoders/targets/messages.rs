@@ -28,7 +28,7 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     proofgate_proto::blob::ReadBlob, proofgate_proto::blob::SubscribeToResult, rpc::PushResult, bank::ReadProof,
     operator::Operate, operator::LoadModel, operator::GetStatus, operator::GetAdministration,
     rpc::Heartbeat, rpc::ProposeBatches, rpc::TakeProofs, rpc::ComputeFold, rpc::ReduceRange, rpc::LeaseWork, rpc::ReportVerdicts,
-    rpc::AdmitUpload, rpc::ListHeldBodies, rpc::ReadBody, rpc::FetchProofs, rpc::SumRange, rpc::Propose,
+    rpc::AdmitUpload, rpc::ListHeldBodies, rpc::GetBankSilence, rpc::ReadBody, rpc::FetchProofs, rpc::SumRange, rpc::Propose,
     rpc::GetReadIndex, rpc::FlushHeaders, rpc::CheckMaskClaims, rpc::ReleaseMaskSum,
     rpc::EncryptMaskSum, rpc::StoreBlob,
     rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,

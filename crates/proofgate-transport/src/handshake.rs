@@ -1,0 +1,221 @@
+//! Accepts sockets, and decides when the TLS handshake of each runs.
+//!
+//! The ClientHello of every socket is read at once, which costs little. A node announces itself there, and its handshake runs
+//! at once too. The others wait for their turn in order of arrival, so a burst of banks never delays a connection between nodes.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
+use rustls::server::Acceptor;
+use tokio::{
+    io::Interest,
+    net::{TcpListener, TcpStream},
+    runtime::Handle,
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    task::{JoinSet, yield_now},
+    time::{Instant, sleep, sleep_until, timeout, timeout_at},
+};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
+
+use crate::{
+    Peer,
+    capacity::{ConnectionTable, HandshakeCounts, HandshakeEntry},
+    dial::BoxError,
+    keepalive::MonitoredStream,
+    socket::configure_socket,
+    wire::NODE_PROTOCOL,
+};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout that applies while `ConnectionTable::max_handshakes` are pending.
+const SATURATED_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The same for a handshake that `HandshakeEntry::try_extend` refuses.
+const FLOOD_HANDSHAKE_TIMEOUT: Duration = Duration::from_millis(250);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// A full table of handshakes is saturated if at most this fraction succeeds per `ACCEPT_RETRY_INTERVAL`. Free
+/// slots are no sign of progress, since a client can close its own sockets.
+const MIN_SUCCESS_DIVISOR: usize = 100;
+/// The handshakes that may skip the queue at once. One that does not authenticate a node keeps its permit for
+/// `HANDSHAKE_TIMEOUT`, so false claims get about 1% of a core, and at worst send the nodes to the queue.
+const MAX_PRIORITY_HANDSHAKES: usize = 256;
+
+pub(crate) type ClientHello = StartHandshake<MonitoredStream>;
+
+/// A connection whose handshake has ended.
+pub(crate) struct OpenedConnection {
+    pub peer: Peer,
+    pub runtime: Handle,
+    /// Serves it on `runtime`, and returns the reason to close it.
+    pub serve: BoxFuture<'static, BoxError>,
+}
+
+type Opener = dyn Fn(ClientHello, SocketAddr) -> BoxFuture<'static, Result<OpenedConnection, BoxError>>
+    + Send
+    + Sync;
+
+pub(crate) struct HandshakeScheduler {
+    /// Answers a ClientHello, and completes the handshake.
+    pub open_connection: Box<Opener>,
+    pub connections: Arc<ConnectionTable>,
+    /// The turns for the answer to a ClientHello, which is most of a handshake's work.
+    pub turns: Arc<Semaphore>,
+    pub acceptor_runtime: Handle,
+    pub queue_runtime: Handle,
+    pub counts: Arc<HandshakeCounts>,
+    pub saturated: Notify,
+}
+
+/// A socket until its handshake has ended.
+struct Handshake {
+    scheduler: Arc<HandshakeScheduler>,
+    address: SocketAddr,
+    entry: HandshakeEntry,
+    /// The start, plus the wait for the turn. Only the time in which the server waits for the client can end a handshake.
+    started_at: Instant,
+}
+
+impl HandshakeScheduler {
+    pub async fn accept_sockets(self: Arc<Self>, listener: TcpListener) {
+        let max_handshakes = self.connections.max_handshakes;
+        let permits = Arc::new(Semaphore::new(max_handshakes));
+        let priority_permits = Arc::new(Semaphore::new(MAX_PRIORITY_HANDSHAKES));
+        let mut checked_at = Instant::now();
+        loop {
+            if permits.available_permits() == 0 && checked_at.elapsed() >= ACCEPT_RETRY_INTERVAL {
+                checked_at = Instant::now();
+                if self.counts.take_success_count() <= max_handshakes / MIN_SUCCESS_DIVISOR {
+                    self.saturated.notify_waiters();
+                }
+            }
+            let permit = timeout(ACCEPT_RETRY_INTERVAL, permits.clone().acquire_owned()).await;
+            let Ok(Ok(permit)) = permit else { continue };
+            match listener.accept().await {
+                Ok((socket, address)) => {
+                    let handshake = Handshake {
+                        scheduler: self.clone(),
+                        address,
+                        entry: self.counts.add_handshake(address.ip()),
+                        started_at: Instant::now(),
+                    };
+                    let task = handshake.classify_socket(socket, permit, priority_permits.clone());
+                    self.acceptor_runtime.spawn(task);
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    self.saturated.notify_waiters();
+                    sleep(ACCEPT_RETRY_INTERVAL).await;
+                }
+            }
+        }
+    }
+}
+
+impl Handshake {
+    async fn classify_socket(
+        mut self,
+        socket: TcpStream,
+        permit: OwnedSemaphorePermit,
+        priority_permits: Arc<Semaphore>,
+    ) {
+        let hello = match self.read_hello(socket).await {
+            Ok(hello) => hello,
+            Err(error) => return self.finish_handshake(Err(error), permit),
+        };
+        let claims_node = (hello.client_hello().alpn())
+            .is_some_and(|mut protocols| protocols.any(|it| it == NODE_PROTOCOL));
+        if claims_node && let Ok(_priority) = priority_permits.try_acquire() {
+            let open = (self.scheduler.open_connection)(hello, self.address);
+            let result = self.run_until_expiry(open).await.flatten();
+            let is_node = (result.as_ref()).is_ok_and(|it| it.peer.principal.role.is_node());
+            self.finish_handshake(result, permit);
+            if !is_node {
+                sleep(HANDSHAKE_TIMEOUT).await;
+            }
+            return;
+        }
+        // With the permit, a long queue would stop the accept loop, and nodes would wait in the kernel's queue.
+        let mut loan = self.scheduler.connections.try_lend_file();
+        let permit = loan.is_none().then_some(permit);
+        self.scheduler.queue_runtime.clone().spawn(async move {
+            let evicted = OptionFuture::from(loan.as_mut().map(|it| &mut it.evicted));
+            let result = tokio::select! {
+                result = self.run_in_turn(hello) => result,
+                Some(_) = evicted => Err("the connections of banks reach the open file limit".into()),
+            };
+            self.finish_handshake(result, (loan, permit));
+        });
+    }
+
+    async fn read_hello(&mut self, socket: TcpStream) -> Result<ClientHello, BoxError> {
+        let mut stream = configure_socket(socket, Arc::default())?;
+        stream.move_to_runtime(&self.scheduler.acceptor_runtime)?;
+        let hello = LazyConfigAcceptor::new(Acceptor::default(), stream);
+        Ok(self.run_until_expiry(hello).await??)
+    }
+
+    /// The handshakes that have had their turn finish first. Otherwise all would advance together, and expire together.
+    async fn run_in_turn(&mut self, mut hello: ClientHello) -> Result<OpenedConnection, BoxError> {
+        let (scheduler, queued_at) = (self.scheduler.clone(), Instant::now());
+        hello.io.move_to_runtime(&scheduler.queue_runtime)?;
+        let turn = scheduler.turns.acquire().await?;
+        // This returns after the tasks whose clients have answered.
+        yield_now().await;
+        self.started_at += queued_at.elapsed();
+        let readiness = hello.io.get_socket().ready(Interest::READABLE);
+        if (readiness.now_or_never().transpose()?).is_some_and(|it| it.is_read_closed()) {
+            return Err("the client has closed the connection".into());
+        }
+        let mut open = (scheduler.open_connection)(hello, self.address);
+        if let Some(result) = open.as_mut().now_or_never() {
+            return result;
+        }
+        drop(turn);
+        self.run_until_expiry(open).await?
+    }
+
+    async fn run_until_expiry<T>(&mut self, step: impl Future<Output = T>) -> Result<T, BoxError> {
+        let (scheduler, start) = (&self.scheduler, self.started_at);
+        let expired = async {
+            sleep_until(start + FLOOD_HANDSHAKE_TIMEOUT).await;
+            let saturated =
+                || timeout_at(start + HANDSHAKE_TIMEOUT, scheduler.saturated.notified());
+            while saturated().await.is_ok()
+                && start.elapsed() < SATURATED_HANDSHAKE_TIMEOUT
+                && self.entry.try_extend(scheduler.connections.max_handshakes)
+            {}
+        };
+        tokio::select! {
+            biased;
+            result = step => Ok(result),
+            () = expired => Err("the handshake timed out".into()),
+        }
+    }
+
+    /// `file` accounts for the socket until that is in the connection table.
+    fn finish_handshake(
+        self,
+        result: Result<OpenedConnection, BoxError>,
+        file: impl Send + 'static,
+    ) {
+        let opened = match result {
+            Ok(opened) => opened,
+            Err(error) => {
+                return tracing::debug!(address = %self.address, %error, "connection refused");
+            }
+        };
+        self.scheduler.counts.record_success(self.address.ip());
+        let runtime = opened.runtime;
+        // The set cancels the connection when the server's own runtimes end.
+        let mut task = JoinSet::new();
+        let serve = async move {
+            drop(file);
+            let reason = opened.serve.await;
+            tracing::debug!(peer = %opened.peer.principal, %reason, "connection closed");
+        };
+        task.spawn_on(serve, &runtime);
+        tokio::spawn(async move { task.join_next().await });
+    }
+}
