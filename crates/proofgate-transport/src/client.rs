@@ -16,8 +16,8 @@ use futures::{
 use h2::{SendStream, client::ResponseFuture};
 use http::{HeaderMap, Request, Response, Uri, header};
 use parking_lot::{Mutex, RwLock};
-use proofgate_core::{Principal, TaskId};
-use tokio::{runtime::Handle, sync::oneshot, time::Instant};
+use proofgate_core::{Principal, TaskId, timeouts::STALL_TIMEOUT};
+use tokio::{runtime::Handle, sync::oneshot, task::AbortHandle, time::Instant};
 use tonic::{Code, Status};
 
 use crate::{
@@ -28,6 +28,7 @@ use crate::{
     keepalive::{BUSY_BYTES_PER_SECOND, Traffic},
     profile::{Profile, get_profile},
     proxy::ProxyRule,
+    server_wait::ServerWait,
     upload::send_chunks,
     wire::{self, Message, MessageLimit, MessageReader},
 };
@@ -378,11 +379,12 @@ impl Client {
                 Some(_) => {}
             }
         }
-        let (identity, options, target) = (
-            self.identity.clone(),
-            self.dial_options.clone(),
-            endpoint.clone(),
-        );
+        let (identity, target) = (self.identity.clone(), endpoint.clone());
+        let server_wait = Arc::<ServerWait>::default();
+        let options = DialOptions {
+            server_wait: server_wait.clone(),
+            ..self.dial_options.clone()
+        };
         let (traffic, relays) = (self.traffic.clone(), self.relays.clone());
         let attempt = async move {
             let result = match relays {
@@ -391,17 +393,38 @@ impl Client {
             };
             (result.map(Arc::new)).map_err(|error: BoxError| ConnectError::Failed(error.into()))
         };
-        // The attempt completes even if every caller times out first.
         let runtime = self.node_runtime.clone().unwrap_or_else(Handle::current);
         let task = runtime.spawn(attempt);
+        let abort_handle = task.abort_handle();
         let shared = task
             .unwrap_or_else(|error| Err(ConnectError::Failed(Arc::new(error))))
             .boxed()
             .shared();
-        // `peek` sees a result only after a poll.
-        runtime.spawn(shared.clone());
+        runtime.spawn(supervise_attempt(shared.clone(), server_wait, abort_handle));
         connections.insert(endpoint.clone(), shared.clone());
         shared
+    }
+}
+
+/// Polls `attempt`, since `peek` sees a result only after that. It completes even if every caller times out first, unless its
+/// server is busy: the handshake of a hedge that has become needless would only delay the others.
+async fn supervise_attempt(
+    mut attempt: SharedConnection,
+    server_wait: Arc<ServerWait>,
+    task: AbortHandle,
+) {
+    /// The pool and this function.
+    const OWNER_COUNT: usize = 2;
+    // One sample may fall between a call and its retry.
+    let mut was_unused = false;
+    while tokio::time::timeout(STALL_TIMEOUT / 4, &mut attempt)
+        .await
+        .is_err()
+    {
+        let is_unused = attempt.strong_count() <= Some(OWNER_COUNT);
+        if std::mem::replace(&mut was_unused, is_unused) && is_unused && server_wait.is_waiting() {
+            task.abort();
+        }
     }
 }
 

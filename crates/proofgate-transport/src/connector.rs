@@ -5,12 +5,7 @@ use std::{sync::Arc, time::Duration};
 use http::uri::Authority;
 use parking_lot::Mutex;
 use proofgate_core::timeouts::MAX_CLIENT_ROUND_TRIP;
-use tokio::{
-    io::AsyncBufReadExt,
-    sync::Semaphore,
-    task::AbortHandle,
-    time::{Instant, timeout},
-};
+use tokio::{io::AsyncBufReadExt, sync::Semaphore, task::AbortHandle, time::Instant};
 use tokio_rustls::TlsConnector;
 
 use crate::{
@@ -20,6 +15,7 @@ use crate::{
     pki::format_dns_name,
     profile::{MAX_RESPONSE_FRAME_BYTES, RESPONSE_WINDOW, get_profile},
     relay::open_tunnel,
+    server_wait::WAIT_PROTOCOL,
     socket::{configure_socket, tune_socket},
     wire::{BULK_PROTOCOL, MAX_HEADER_BYTES, Message},
 };
@@ -54,9 +50,9 @@ pub(crate) async fn open_connection(
     let authority = dns_name.parse()?;
     let credentials = identity.refresh_credentials();
     let mut connector_config = credentials.client_config.clone();
-    if options.is_bulk {
-        (Arc::make_mut(&mut connector_config).alpn_protocols).push(BULK_PROTOCOL.into());
-    }
+    let protocols = &mut Arc::make_mut(&mut connector_config).alpn_protocols;
+    protocols.push(WAIT_PROTOCOL.into());
+    protocols.extend(options.is_bulk.then(|| BULK_PROTOCOL.into()));
     let connector = TlsConnector::from(connector_config);
     let (connector, dns_name) = (&connector, &dns_name);
     let (hops, config) = (
@@ -73,8 +69,10 @@ pub(crate) async fn open_connection(
             }
             let start = Instant::now();
             let server_name = dns_name.clone().try_into()?;
+            let mut socket = configure_socket(socket, traffic.clone())?;
+            socket.server_wait = Some(options.server_wait.clone());
             let mut stream = connector
-                .connect(server_name, configure_socket(socket, traffic.clone())?)
+                .connect(server_name, socket)
                 .await
                 .map_err(ConnectionFailure::from_handshake)?;
             let peer_traffic = identity.get_peers().get_traffic(endpoint.principal);
@@ -94,14 +92,17 @@ pub(crate) async fn open_connection(
             }
             Ok::<_, BoxError>((stream, start.elapsed() / HANDSHAKE_ROUND_TRIP_COUNT))
         };
-        timeout(handshake_timeout, connect)
-            .await
-            .map_err(|_| format!("no TLS handshake within {handshake_timeout:?}"))?
+        tokio::select! {
+            biased;
+            result = connect => result,
+            () = options.server_wait.sleep_beyond(handshake_timeout) => {
+                Err(format!("no TLS handshake within {handshake_timeout:?}").into())
+            }
+        }
     };
-    let mut route = options
+    let route = options
         .resolve_route(&identity.get_peers().find_address(hops[0]))
         .await?;
-    route.link_traffic = profile.client_keepalive.is_link_shared.then_some(traffic);
     let (stream, round_trip) =
         (route.connect(handshake).await).map_err(|status| status.message().to_owned())?;
     let round_trip = round_trip.min(MAX_CLIENT_ROUND_TRIP);

@@ -15,12 +15,12 @@ use parking_lot::Mutex;
 use proofgate_core::timeouts::{Backoff, DIAL_INTERVAL};
 use tokio::{
     net::{TcpStream, lookup_host},
-    time::{sleep, timeout},
+    time::timeout,
 };
 use tonic::Status;
 use tower::ServiceExt;
 
-use crate::{Proxy, call_hedged, keepalive::Traffic, proxy::ProxyRule};
+use crate::{Proxy, call_hedged, proxy::ProxyRule, server_wait::ServerWait};
 
 pub(crate) type BoxError = Box<dyn Error + Send + Sync>;
 
@@ -28,10 +28,9 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The time after which the next address of a host name is tried too, as in RFC 8305.
 const ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
-/// A handshake that an outage has interrupted gets a successor after this time. An overloaded server would only
-/// be slowed by an earlier one. A successor that stalls too is replaced, after twice as long each time.
+/// A handshake that an outage has interrupted gets a successor after this time, unless its server
+/// says to wait. A successor that stalls too is replaced, after twice as long each time.
 const HANDSHAKE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_BUSY_INTERVAL_COUNT: u32 = 5;
 
 /// Returns the time until the next dial. The kernel retransmits a SYN with exponential backoff, so a new
 /// dial finds a healed network sooner. The jitter spreads the clients that one outage has cut off.
@@ -48,14 +47,15 @@ pub(crate) struct DialOptions {
     pub is_bulk: bool,
     /// The round-trip time of the latest connection.
     pub round_trip: Arc<Mutex<Duration>>,
+    /// Each attempt of a pool has its own.
+    pub server_wait: Arc<ServerWait>,
 }
 
 /// The way to one server.
 pub(crate) struct Route<'a> {
     target: Uri,
     pub proxy: Option<&'a Proxy>,
-    /// The traffic of all connections of a client that has one link.
-    pub link_traffic: Option<&'a Traffic>,
+    server_wait: &'a ServerWait,
     source_address: Option<IpAddr>,
     round_trip: Duration,
     /// The addresses of the proxy if there is one, or else of the target.
@@ -69,6 +69,7 @@ impl DialOptions {
             source_address: None,
             is_bulk: false,
             round_trip: Arc::default(),
+            server_wait: Arc::default(),
         }
     }
 
@@ -82,7 +83,7 @@ impl DialOptions {
         Ok(Route {
             target,
             proxy,
-            link_traffic: None,
+            server_wait: &self.server_wait,
             source_address: self.source_address,
             round_trip: *self.round_trip.lock(),
             addresses: addresses.collect(),
@@ -102,21 +103,16 @@ impl Route<'_> {
             let successor = async {
                 let backoff =
                     Backoff::new(HANDSHAKE_STALL_TIMEOUT + 2 * self.round_trip, Duration::MAX);
-                let count_bytes = || self.link_traffic.map(|it| it.get_byte_counts().1);
-                // While other connections receive bytes, the link is up, and the server is probably busy.
-                for _ in 0..MAX_BUSY_INTERVAL_COUNT {
-                    let byte_count = count_bytes();
-                    sleep(backoff.compute_delay(0)).await;
-                    if count_bytes() == byte_count {
-                        break;
-                    }
-                }
+                let wait_for_stall =
+                    |count| self.server_wait.sleep_beyond(backoff.compute_delay(count));
+                wait_for_stall(0).await;
                 let mut stall_count = 0;
                 loop {
                     let socket = self.dial_repeatedly(address).await?;
-                    match timeout(backoff.compute_delay(stall_count), handshake(socket)).await {
-                        Ok(result) => return Ok::<_, Status>(result),
-                        Err(_) => stall_count += 1,
+                    tokio::select! {
+                        biased;
+                        result = handshake(socket) => return Ok::<_, Status>(result),
+                        () = wait_for_stall(stall_count) => stall_count += 1,
                     }
                 }
             };

@@ -11,20 +11,20 @@ use futures::{
 };
 use rustls::server::Acceptor;
 use tokio::{
-    io::Interest,
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
-    task::{JoinSet, yield_now},
+    task::JoinSet,
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
 
 use crate::{
     Peer,
-    capacity::{ConnectionTable, HandshakeCounts, HandshakeEntry},
+    capacity::{ConnectionTable, HandshakeCounts, HandshakeEntry, TableEntry},
     dial::BoxError,
     keepalive::MonitoredStream,
+    server_wait::{WAIT_PROTOCOL, WAIT_RECORD, compute_record_interval},
     socket::configure_socket,
     wire::NODE_PROTOCOL,
 };
@@ -60,7 +60,8 @@ pub(crate) struct HandshakeScheduler {
     /// Answers a ClientHello, and completes the handshake.
     pub open_connection: Box<Opener>,
     pub connections: Arc<ConnectionTable>,
-    /// The turns for the answer to a ClientHello, which is most of a handshake's work.
+    /// The turns for the answer to a ClientHello, which is most of a handshake's work. They are few, so that the handshakes which have had
+    /// one finish first. Otherwise all would advance together, and expire together.
     pub turns: Arc<Semaphore>,
     pub acceptor_runtime: Handle,
     pub queue_runtime: Handle,
@@ -113,6 +114,23 @@ impl HandshakeScheduler {
     }
 }
 
+fn offers_protocol(hello: &ClientHello, protocol: &[u8]) -> bool {
+    (hello.client_hello().alpn()).is_some_and(|mut offered| offered.any(|it| it == protocol))
+}
+
+async fn unless_evicted<T>(
+    loan: &mut Option<TableEntry>,
+    step: impl Future<Output = Result<T, BoxError>>,
+) -> Result<T, BoxError> {
+    tokio::select! {
+        biased;
+        result = step => result,
+        Some(_) = OptionFuture::from(loan.as_mut().map(|it| &mut it.evicted)) => {
+            Err("the connections of banks reach the open file limit".into())
+        }
+    }
+}
+
 impl Handshake {
     async fn classify_socket(
         mut self,
@@ -124,9 +142,9 @@ impl Handshake {
             Ok(hello) => hello,
             Err(error) => return self.finish_handshake(Err(error), permit),
         };
-        let claims_node = (hello.client_hello().alpn())
-            .is_some_and(|mut protocols| protocols.any(|it| it == NODE_PROTOCOL));
-        if claims_node && let Ok(_priority) = priority_permits.try_acquire() {
+        if offers_protocol(&hello, NODE_PROTOCOL)
+            && let Ok(_priority) = priority_permits.try_acquire()
+        {
             let open = (self.scheduler.open_connection)(hello, self.address);
             let result = self.run_until_expiry(open).await.flatten();
             let is_node = (result.as_ref()).is_ok_and(|it| it.peer.principal.role.is_node());
@@ -139,12 +157,13 @@ impl Handshake {
         // With the permit, a long queue would stop the accept loop, and nodes would wait in the kernel's queue.
         let mut loan = self.scheduler.connections.try_lend_file();
         let permit = loan.is_none().then_some(permit);
-        self.scheduler.queue_runtime.clone().spawn(async move {
-            let evicted = OptionFuture::from(loan.as_mut().map(|it| &mut it.evicted));
-            let result = tokio::select! {
-                result = self.run_in_turn(hello) => result,
-                Some(_) = evicted => Err("the connections of banks reach the open file limit".into()),
-            };
+        let queue_runtime = self.scheduler.queue_runtime.clone();
+        let turn = match unless_evicted(&mut loan, self.wait_for_turn(&hello)).await {
+            Ok(turn) => turn,
+            Err(error) => return self.finish_handshake(Err(error), ()),
+        };
+        queue_runtime.spawn(async move {
+            let result = unless_evicted(&mut loan, self.run_in_turn(hello, turn)).await;
             self.finish_handshake(result, (loan, permit));
         });
     }
@@ -156,18 +175,36 @@ impl Handshake {
         Ok(self.run_until_expiry(hello).await??)
     }
 
-    /// The handshakes that have had their turn finish first. Otherwise all would advance together, and expire together.
-    async fn run_in_turn(&mut self, mut hello: ClientHello) -> Result<OpenedConnection, BoxError> {
-        let (scheduler, queued_at) = (self.scheduler.clone(), Instant::now());
-        hello.io.move_to_runtime(&scheduler.queue_runtime)?;
-        let turn = scheduler.turns.acquire().await?;
-        // This returns after the tasks whose clients have answered.
-        yield_now().await;
+    /// Tells the client to wait meanwhile, if it has asked for that.
+    async fn wait_for_turn(
+        &mut self,
+        hello: &ClientHello,
+    ) -> Result<OwnedSemaphorePermit, BoxError> {
+        let (socket, queued_at) = (hello.io.get_socket(), Instant::now());
+        let send_records = async {
+            loop {
+                sleep(compute_record_interval(queued_at.elapsed())).await;
+                socket.try_write(&WAIT_RECORD)?;
+            }
+        };
+        let mut byte = [0];
+        let turn = tokio::select! {
+            biased;
+            Ok(0) | Err(_) = socket.peek(&mut byte) => return Err("the client has closed the connection".into()),
+            turn = self.scheduler.turns.clone().acquire_owned() => turn?,
+            result = send_records, if offers_protocol(hello, WAIT_PROTOCOL) => return result,
+        };
         self.started_at += queued_at.elapsed();
-        let readiness = hello.io.get_socket().ready(Interest::READABLE);
-        if (readiness.now_or_never().transpose()?).is_some_and(|it| it.is_read_closed()) {
-            return Err("the client has closed the connection".into());
-        }
+        Ok(turn)
+    }
+
+    async fn run_in_turn(
+        &mut self,
+        mut hello: ClientHello,
+        turn: OwnedSemaphorePermit,
+    ) -> Result<OpenedConnection, BoxError> {
+        let scheduler = self.scheduler.clone();
+        hello.io.move_to_runtime(&scheduler.queue_runtime)?;
         let mut open = (scheduler.open_connection)(hello, self.address);
         if let Some(result) = open.as_mut().now_or_never() {
             return result;

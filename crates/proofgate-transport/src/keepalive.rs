@@ -8,7 +8,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
-    task::{Context, Poll, Waker},
+    task::{Context, Poll, Waker, ready},
     time::Duration,
 };
 
@@ -22,7 +22,12 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::{pacing::TrafficReporter, read_ahead::ReadAhead, socket::read_sent_totals};
+use crate::{
+    pacing::TrafficReporter,
+    read_ahead::ReadAhead,
+    server_wait::{ServerWait, WAIT_RECORD},
+    socket::read_sent_totals,
+};
 
 /// At this rate, a client's other connections may fill its link: half of the slowest supported link.
 pub(crate) const BUSY_BYTES_PER_SECOND: f64 = 62_500.0;
@@ -219,6 +224,8 @@ pub(crate) struct MonitoredStream {
     pub traffic_reporter: Option<TrafficReporter>,
     /// Set once the handshake has identified the peer.
     pub peer_traffic: Option<Arc<Traffic>>,
+    /// Set at a client until the first byte of TLS arrives.
+    pub server_wait: Option<Arc<ServerWait>>,
     is_send_buffer_full: bool,
 }
 
@@ -234,6 +241,7 @@ impl MonitoredStream {
             activity,
             traffic_reporter: None,
             peer_traffic: None,
+            server_wait: None,
             is_send_buffer_full: false,
         }
     }
@@ -258,6 +266,17 @@ impl AsyncRead for MonitoredStream {
     ) -> Poll<io::Result<()>> {
         let initial_length = buffer.filled().len();
         let this = &mut *self;
+        while let Some(server_wait) = &this.server_wait {
+            let mut record = [0; WAIT_RECORD.len()];
+            ready!(
+                this.socket
+                    .poll_peek(context, &mut ReadBuf::new(&mut record))
+            )?;
+            match record == WAIT_RECORD && this.socket.try_read(&mut record).is_ok() {
+                true => server_wait.record_wait(),
+                false => this.server_wait = None,
+            }
+        }
         let result = this.read_ahead.poll_read(&mut this.socket, context, buffer);
         if result.is_ready() {
             let byte_count = (buffer.filled().len() - initial_length) as u64;

@@ -29,6 +29,7 @@ mod responder;
 mod router;
 mod runtimes;
 mod server;
+mod server_wait;
 mod socket;
 mod upload;
 mod wire;

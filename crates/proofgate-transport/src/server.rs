@@ -41,6 +41,8 @@ use crate::{
 
 /// The least time between two refusals on a bank's connection, which bounds the cost of a resend loop.
 const MIN_REFUSAL_INTERVAL: Duration = Duration::from_millis(5);
+/// More than one, so that a thread does not idle while a turn passes to the next handshake.
+const TURNS_PER_THREAD: usize = 4;
 const MAX_NODE_STREAMS: u32 = 65_536;
 
 /// Decides whether a peer may call the procedure at a path. It runs for every request, and again for its responses.
@@ -95,7 +97,9 @@ pub fn serve(
     for runtime in &runtimes.banks {
         (router.bank_tasks.iter()).for_each(|create_task| drop(runtime.spawn(create_task())));
     }
-    let turns = Arc::new(Semaphore::new(runtimes.handshakes.metrics().num_workers()));
+    let turns = Arc::new(Semaphore::new(
+        TURNS_PER_THREAD * runtimes.handshakes.metrics().num_workers(),
+    ));
     for create_task in &router.handshake_tasks {
         runtimes.handshakes.spawn(create_task(turns.clone()));
     }

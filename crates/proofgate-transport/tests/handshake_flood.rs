@@ -89,6 +89,10 @@ async fn handshake_of_a_node_precedes_the_waiting_handshakes_of_banks() {
         let node = consortium.create_client(NODE);
         server.call(&node, GetPeer()).await.unwrap();
         assert!(banks.iter().all(|bank| bank.get_byte_counts().1 == 0));
+        // Without the server's "wait", each bank sends a second ClientHello after 2 s.
+        let sent_bytes = banks[0].get_byte_counts().0;
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(banks[0].get_byte_counts().0, sent_bytes);
         drop(all_turns);
     };
     let (results, ()) = tokio::join!(calls, call_as_node);
