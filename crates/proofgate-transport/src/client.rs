@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures::{
     FutureExt, Stream, TryFutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, OptionFuture, Shared},
 };
 use h2::{SendStream, client::ResponseFuture};
 use http::{HeaderMap, Request, Response, Uri, header};
@@ -336,7 +336,7 @@ impl Client {
         let result = tokio::time::timeout(remainder, exchange).await;
         result.unwrap_or_else(|_| {
             if let Some(call) = call.filter(|_| self.get_profile().retires_on_timeout) {
-                call.retire_if_silent();
+                call.suspect_if_silent();
             }
             let message = format!("{endpoint} did not respond to {path} within {timeout:?}");
             Err(Status::deadline_exceeded(message))
@@ -368,15 +368,13 @@ impl Client {
                     .as_ref()
                     .is_some_and(|it| it.is_direct(endpoint))
         };
+        let mut previous = None;
         if let Some(shared) = connections.get(endpoint) {
             match shared.peek() {
                 None => return shared.clone(),
-                Some(Ok(connection))
-                    if !connection.activity.is_retired() && !is_detour(connection) =>
-                {
-                    return shared.clone();
-                }
-                Some(_) => {}
+                Some(Ok(connection)) if is_detour(connection) => {}
+                Some(Ok(connection)) if connection.activity.is_usable() => return shared.clone(),
+                Some(result) => previous = result.clone().ok(),
             }
         }
         let (identity, target) = (self.identity.clone(), endpoint.clone());
@@ -392,6 +390,17 @@ impl Client {
                 None => open_connection(&identity, &options, (&[], &target), &traffic).await,
             };
             (result.map(Arc::new)).map_err(|error: BoxError| ConnectError::Failed(error.into()))
+        };
+        let attempt = async move {
+            let recovery = OptionFuture::from(previous.map(|connection| async move {
+                connection.activity.wait_for_recovery().await;
+                connection
+            }));
+            tokio::select! {
+                biased;
+                result = attempt => result,
+                Some(connection) = recovery => Ok(connection),
+            }
         };
         let runtime = self.node_runtime.clone().unwrap_or_else(Handle::current);
         let task = runtime.spawn(attempt);
@@ -415,9 +424,9 @@ async fn supervise_attempt(
 ) {
     /// The pool and this function.
     const OWNER_COUNT: usize = 2;
-    // One sample may fall between a call and its retry.
+    // One sample may fall between a call and its retry, which are up to that far apart.
     let mut was_unused = false;
-    while tokio::time::timeout(STALL_TIMEOUT / 4, &mut attempt)
+    while tokio::time::timeout(STALL_TIMEOUT, &mut attempt)
         .await
         .is_err()
     {

@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     error::Error,
     net::{IpAddr, SocketAddr},
+    os::fd::AsFd,
     sync::Arc,
     time::Duration,
 };
@@ -20,7 +21,9 @@ use tokio::{
 use tonic::Status;
 use tower::ServiceExt;
 
-use crate::{Proxy, call_hedged, proxy::ProxyRule, server_wait::ServerWait};
+use crate::{
+    Proxy, call_hedged, proxy::ProxyRule, server_wait::ServerWait, socket::is_acknowledged,
+};
 
 pub(crate) type BoxError = Box<dyn Error + Send + Sync>;
 
@@ -29,7 +32,7 @@ const DIAL_TIMEOUT: Duration = Duration::from_secs(10);
 const ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
 /// A handshake that an outage has interrupted gets a successor after this time, unless its server
-/// says to wait. A successor that stalls too is replaced, after twice as long each time.
+/// has received it or says to wait. A successor that stalls too is replaced, after twice as long each time.
 const HANDSHAKE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Returns the time until the next dial. The kernel retransmits a SYN with exponential backoff, so a new
@@ -100,12 +103,17 @@ impl Route<'_> {
     ) -> Result<T, Status> {
         let attempt = async |address| {
             let socket = self.dial_repeatedly(address).await?;
+            // A proxy acknowledges in the server's stead.
+            let probe = (socket.as_fd().try_clone_to_owned().ok()).filter(|_| self.proxy.is_none());
             let successor = async {
                 let backoff =
                     Backoff::new(HANDSHAKE_STALL_TIMEOUT + 2 * self.round_trip, Duration::MAX);
                 let wait_for_stall =
                     |count| self.server_wait.sleep_beyond(backoff.compute_delay(count));
                 wait_for_stall(0).await;
+                while probe.as_ref().is_some_and(is_acknowledged) {
+                    wait_for_stall(0).await;
+                }
                 let mut stall_count = 0;
                 loop {
                     let socket = self.dial_repeatedly(address).await?;

@@ -3,7 +3,13 @@
 //! The ClientHello of every socket is read at once, which costs little. A node announces itself there, and its handshake runs
 //! at once too. The others wait for their turn in order of arrival, so a burst of banks never delays a connection between nodes.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    net::SocketAddr,
+    sync::{Arc, Weak},
+    task::Poll,
+    time::Duration,
+};
 
 use futures::{
     FutureExt,
@@ -25,7 +31,6 @@ use crate::{
     dial::BoxError,
     keepalive::MonitoredStream,
     server_wait::{WAIT_PROTOCOL, WAIT_RECORD, compute_record_interval},
-    socket::configure_socket,
     wire::NODE_PROTOCOL,
 };
 
@@ -63,7 +68,6 @@ pub(crate) struct HandshakeScheduler {
     /// The turns for the answer to a ClientHello, which is most of a handshake's work. They are few, so that the handshakes which have had
     /// one finish first. Otherwise all would advance together, and expire together.
     pub turns: Arc<Semaphore>,
-    pub acceptor_runtime: Handle,
     pub queue_runtime: Handle,
     pub counts: Arc<HandshakeCounts>,
     pub saturated: Notify,
@@ -79,7 +83,8 @@ struct Handshake {
 }
 
 impl HandshakeScheduler {
-    pub async fn accept_sockets(self: Arc<Self>, listener: TcpListener) {
+    /// The caller owns `listener`, so that it is closed as soon as the server is dropped.
+    pub async fn accept_sockets(self: Arc<Self>, listener: Weak<TcpListener>) {
         let max_handshakes = self.connections.max_handshakes;
         let permits = Arc::new(Semaphore::new(max_handshakes));
         let priority_permits = Arc::new(Semaphore::new(MAX_PRIORITY_HANDSHAKES));
@@ -93,7 +98,10 @@ impl HandshakeScheduler {
             }
             let permit = timeout(ACCEPT_RETRY_INTERVAL, permits.clone().acquire_owned()).await;
             let Ok(Ok(permit)) = permit else { continue };
-            match listener.accept().await {
+            let accept = poll_fn(|context| {
+                (listener.upgrade()).map_or(Poll::Pending, |it| it.poll_accept(context))
+            });
+            match accept.await {
                 Ok((socket, address)) => {
                     let handshake = Handshake {
                         scheduler: self.clone(),
@@ -102,7 +110,7 @@ impl HandshakeScheduler {
                         started_at: Instant::now(),
                     };
                     let task = handshake.classify_socket(socket, permit, priority_permits.clone());
-                    self.acceptor_runtime.spawn(task);
+                    tokio::spawn(task);
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -169,8 +177,7 @@ impl Handshake {
     }
 
     async fn read_hello(&mut self, socket: TcpStream) -> Result<ClientHello, BoxError> {
-        let mut stream = configure_socket(socket, Arc::default())?;
-        stream.move_to_runtime(&self.scheduler.acceptor_runtime)?;
+        let stream = MonitoredStream::new(socket, Arc::default());
         let hello = LazyConfigAcceptor::new(Acceptor::default(), stream);
         Ok(self.run_until_expiry(hello).await??)
     }

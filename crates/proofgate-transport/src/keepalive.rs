@@ -13,7 +13,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use proofgate_core::timeouts::AdaptiveTimeout;
+use proofgate_core::timeouts::{AdaptiveTimeout, STALL_TIMEOUT};
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
@@ -91,6 +91,7 @@ pub(crate) struct Activity {
     call_count: AtomicUsize,
     check_requested: Notify,
     is_retired: AtomicBool,
+    is_suspect: AtomicBool,
 }
 
 /// A call in progress.
@@ -124,8 +125,25 @@ impl Activity {
         self.is_retired.store(true, Relaxed);
     }
 
-    pub fn is_retired(&self) -> bool {
-        self.is_retired.load(Relaxed)
+    /// Does the same for a connection that is only silent, until [`Self::wait_for_recovery`] returns.
+    pub fn suspect(&self) {
+        self.is_suspect.store(true, Relaxed);
+    }
+
+    pub fn is_usable(&self) -> bool {
+        !self.is_retired.load(Relaxed) && !self.is_suspect.load(Relaxed)
+    }
+
+    /// Makes a suspect connection usable again once it receives a byte. Its successor gets a head start, since it has
+    /// no backlog after an outage. But at a busy server, a handshake takes much longer than a late answer.
+    pub async fn wait_for_recovery(&self) {
+        let response_count = self.count_responses();
+        self.request_ping();
+        tokio::time::sleep(STALL_TIMEOUT / 2).await;
+        while self.count_responses() == response_count || self.is_retired.load(Relaxed) {
+            tokio::time::sleep(STALL_TIMEOUT / 4).await;
+        }
+        self.is_suspect.store(false, Relaxed);
     }
 
     pub fn count_responses(&self) -> u64 {
@@ -194,7 +212,7 @@ impl Activity {
             let rate = (self.traffic.count_bytes() - byte_count) as f64 / interval.as_secs_f64();
             silent_count += u32::from(!policy.is_link_shared || rate < BUSY_BYTES_PER_SECOND);
             if silent_count == policy.retire_after {
-                self.retire();
+                self.suspect();
             }
             send_ping();
         }
@@ -202,10 +220,10 @@ impl Activity {
 }
 
 impl ActiveCall {
-    /// Retires the connection if no byte has arrived on it since this call started.
-    pub fn retire_if_silent(&self) {
+    /// Suspects the connection if no byte has arrived on it since this call started.
+    pub fn suspect_if_silent(&self) {
         if self.activity.response_count.load(Relaxed) == self.initial_response_count {
-            self.activity.retire();
+            self.activity.suspect();
         }
     }
 }

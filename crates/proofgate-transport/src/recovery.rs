@@ -10,7 +10,9 @@ use proofgate_core::timeouts::STALL_TIMEOUT;
 use tokio::time::{Instant, sleep, sleep_until};
 use tonic::Status;
 
-use crate::{Client, Endpoint, Rpc, connector::Connection, dial::compute_dial_interval};
+use crate::{
+    Client, Endpoint, Rpc, connector::Connection, dial::compute_dial_interval, keepalive::Activity,
+};
 
 /// A connection that has received nothing for this long may have been dropped by a NAT or a firewall.
 const MAX_TRUSTED_IDLE_TIME: Duration = Duration::from_secs(3);
@@ -78,7 +80,7 @@ impl Client {
         if let Some(Ok(connection)) = self.get_or_open_connection(endpoint).peek()
             && connection.activity.get_silence() > max_silence
         {
-            connection.activity.retire();
+            connection.activity.suspect();
             drop(self.get_or_open_connection(endpoint));
         }
     }
@@ -126,7 +128,7 @@ impl ConnectionHandle<'_> {
         if has_answered() {
             return false;
         }
-        let is_replaced = self.replace_unless(has_answered).await;
+        let is_replaced = self.open_successor(has_answered, Activity::suspect).await;
         if !is_replaced {
             let max_timeout =
                 ping_timeout.min(PING_TIMEOUT * PING_TIMEOUT_FACTOR) * PING_TIMEOUT_FACTOR;
@@ -140,14 +142,22 @@ impl ConnectionHandle<'_> {
     /// Opens a new connection for later calls, and then closes this one unless it `has_recovered`.
     /// Returns whether it did.
     pub async fn replace_unless(&self, has_recovered: impl Fn() -> bool) -> bool {
+        self.open_successor(has_recovered, Activity::retire).await
+    }
+
+    async fn open_successor(
+        &self,
+        has_recovered: impl Fn() -> bool,
+        exclude: fn(&Activity),
+    ) -> bool {
         while !has_recovered() {
-            self.connection.activity.retire();
+            exclude(&self.connection.activity);
             // An earlier successor that has been idle may have been dropped too.
             self.client.renew_connection(self.endpoint, STALL_TIMEOUT);
             if self.client.get_connection(self.endpoint).await.is_err() {
                 sleep(compute_dial_interval(Duration::ZERO)).await;
             } else if !has_recovered() {
-                self.connection.task.abort();
+                self.close_connection();
                 return true;
             }
         }

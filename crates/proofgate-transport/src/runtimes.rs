@@ -16,7 +16,7 @@ pub(crate) struct Runtimes {
     pub nodes: Handle,
     /// They also serve the bulk connections of nodes.
     pub banks: Vec<Handle>,
-    /// Reads each ClientHello, and runs the handshakes of nodes.
+    /// Accepts sockets, reads each ClientHello, and runs the handshakes of nodes.
     pub acceptor: Handle,
     pub handshakes: Handle,
 }

@@ -36,6 +36,7 @@ use crate::{
     responder::{Caller, Responder},
     router::Route,
     runtimes::Runtimes,
+    socket::tune_socket,
     wire::{BULK_PROTOCOL, MAX_HEADER_BYTES, Message, MessageReader, RELAY_PROTOCOL},
 };
 
@@ -103,10 +104,17 @@ pub fn serve(
     for create_task in &router.handshake_tasks {
         runtimes.handshakes.spawn(create_task(turns.clone()));
     }
+    let listener = {
+        let _context = runtimes.acceptor.enter();
+        Arc::new(
+            (listener.into_std().and_then(TcpListener::from_std))
+                .expect("cannot register the listener"),
+        )
+    };
+    let acceptor = runtimes.acceptor.clone();
     let scheduler = Arc::new(HandshakeScheduler {
         connections: server.connections.clone(),
         turns,
-        acceptor_runtime: runtimes.acceptor.clone(),
         queue_runtime: runtimes.handshakes.clone(),
         counts: Arc::default(),
         saturated: Notify::new(),
@@ -116,7 +124,7 @@ pub fn serve(
     });
     async move {
         let _guard = guard;
-        scheduler.accept_sockets(listener).await;
+        _ = (acceptor.spawn(scheduler.accept_sockets(Arc::downgrade(&listener)))).await;
     }
 }
 
@@ -139,6 +147,7 @@ impl Server {
         hello: ClientHello,
         address: SocketAddr,
     ) -> Result<OpenedConnection, BoxError> {
+        tune_socket(hello.io.get_socket())?;
         let activity = hello.io.activity.clone();
         let credentials = self.identity.refresh_credentials();
         let mut stream = hello.into_stream(credentials.server_config.clone()).await?;

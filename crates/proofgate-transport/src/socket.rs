@@ -1,6 +1,6 @@
 //! Socket options and process limits.
 
-use std::{io, net::SocketAddr, sync::Arc};
+use std::{io, net::SocketAddr, os::fd::OwnedFd, sync::Arc};
 
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
@@ -98,16 +98,13 @@ pub(crate) fn set_low_water_mark(socket: &TcpStream, byte_count: libc::c_int) {
     };
 }
 
-/// Returns how many bytes the peer of `socket` has acknowledged, and how many were sent again.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code)]
-pub(crate) fn read_sent_totals(socket: &TcpStream) -> Sample {
-    use std::os::fd::AsRawFd;
-
+fn read_tcp_info(socket: &impl std::os::fd::AsRawFd) -> libc::tcp_info {
     let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
     // SAFETY: `tcp_info` consists of integers, for which zero is valid, and the call writes at most
     // `length` bytes of it. If the call fails, the counters remain zero.
-    let info = unsafe {
+    unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
         libc::getsockopt(
             socket.as_raw_fd(),
@@ -117,7 +114,25 @@ pub(crate) fn read_sent_totals(socket: &TcpStream) -> Sample {
             &raw mut length,
         );
         info
-    };
+    }
+}
+
+/// Returns whether `socket` has sent bytes and the peer's kernel has acknowledged all, if that can be known.
+pub(crate) fn is_acknowledged(socket: &OwnedFd) -> bool {
+    #[cfg(target_os = "linux")]
+    {
+        // The SYN counts as one byte.
+        let info = read_tcp_info(socket);
+        info.tcpi_bytes_acked > 1 && info.tcpi_unacked == 0
+    }
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
+/// Returns how many bytes the peer of `socket` has acknowledged, and how many were sent again.
+#[cfg(target_os = "linux")]
+pub(crate) fn read_sent_totals(socket: &TcpStream) -> Sample {
+    let info = read_tcp_info(socket);
     Sample {
         acknowledged_bytes: info.tcpi_bytes_acked,
         retransmitted_bytes: info.tcpi_bytes_retrans,
