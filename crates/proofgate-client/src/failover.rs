@@ -305,7 +305,8 @@ impl Session {
             loop {
                 let mut schedule = schedule.shorten_wait(started_at.elapsed());
                 // A new attempt waits at the end of a busy coordinator's queue. A dead connection is replaced much earlier.
-                schedule.attempt_timeout = schedule.attempt_timeout.max(2 * started_at.elapsed());
+                schedule.attempt_timeout =
+                    schedule.attempt_timeout.max(self.0.timeouts.request / 2);
                 let mut request = request.clone();
                 request.set_wait_ms(schedule.get_wait_ms());
                 match self

@@ -138,6 +138,8 @@ pub struct IngestLoad {
     pub is_backlogged: bool,
     /// Whether they wait for their admission, because a resource is saturated. A node that is stuck is only backlogged.
     pub is_saturated: bool,
+    /// Whether banks have recently waited for a coordinator's CPU. Unlike a slow header, a slow leader cannot cause that.
+    pub has_late_threads: bool,
     /// The open uploads from banks.
     pub uploads: Vec<UploadProgress>,
     /// The unfinished uploads whose connections have closed, each with the milliseconds since its last byte.

@@ -7,6 +7,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use proofgate_core::timeouts::NODE_LOST_TIMEOUT;
 use proofgate_transport::Router;
 use tokio::{
     sync::{Semaphore, watch},
@@ -31,6 +32,7 @@ pub(crate) struct BankRuntimeProbes {
     requests: Arc<Mutex<Vec<Arc<SchedulingProbe>>>>,
     handshakes: Arc<SchedulingProbe>,
     process: Arc<ProcessProbe>,
+    last_overload: Arc<RecentEvent>,
 }
 
 impl BankRuntimeProbes {
@@ -55,6 +57,14 @@ impl BankRuntimeProbes {
             is_overloaded | it.check_overload()
         }) | self.handshakes.check_overload()
             | self.process.is_overloaded()
+    }
+
+    /// Bridges the moments in which a saturated node is timely.
+    pub fn was_overloaded(&self) -> bool {
+        if self.is_overloaded() {
+            self.last_overload.record_occurrence();
+        }
+        self.last_overload.is_within(NODE_LOST_TIMEOUT)
     }
 }
 

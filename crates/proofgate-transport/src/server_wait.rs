@@ -29,7 +29,7 @@ impl ServerWait {
         let (times, now) = (&mut *self.0.lock(), Instant::now());
         let start = times.map_or(now, |it| it.0);
         let interval = compute_record_interval(now - start);
-        *times = Some((start, now + interval + 2 * STALL_TIMEOUT));
+        *times = Some((start, now + 2 * (interval + STALL_TIMEOUT)));
     }
 
     fn find_end(&self) -> Option<Instant> {

@@ -35,6 +35,8 @@ pub struct Observation<'a> {
     pub silence: Duration,
     /// What it has reported of itself, and what the leader has seen of it.
     pub faults: Vec<Cause>,
+    /// Whether it is a coordinator whose CPU has recently kept banks waiting.
+    pub has_late_threads: bool,
     /// The milliseconds by which each coordinator has answered it later than usual.
     pub poll_delays: &'a [(CoordinatorId, u32)],
     /// The milliseconds by which each partner would be late with a body.
@@ -84,14 +86,16 @@ pub fn assess_nodes(
             return (node, Capabilities::UNKNOWN);
         }
         let is_coordinator = node.role == Role::Coordinator;
+        // While the others are saturated too, one of them is always the latest, and none could take over its work.
+        let is_busy = |it: &&&Observation| {
+            it.has_late_threads && it.node != node && it.node.role == Role::Coordinator
+        };
+        let is_late = late_nodes.contains(&node) && live.iter().filter(is_busy).count() < 2;
         let inferred = [
             (Cause::Silent, is_silent),
             (Cause::Drained, registry.get_site(node).is_none()),
             (Cause::NoVote, !is_coordinator),
-            (
-                Cause::LateAnswers,
-                is_coordinator && late_nodes.contains(&node),
-            ),
+            (Cause::LateAnswers, is_coordinator && is_late),
             (Cause::SlowTransfers, slow_nodes.contains(&node)),
         ];
         let inferred = inferred.into_iter().filter_map(|it| it.1.then_some(it.0));

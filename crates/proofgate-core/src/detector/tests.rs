@@ -7,6 +7,7 @@ type Measurements = (Vec<(CoordinatorId, u32)>, Vec<(Principal, u32)>);
 /// Four coordinators and some ingest nodes, each at the site of its id modulo `site_count`.
 struct Nodes {
     site_count: u32,
+    busy_nodes: Vec<Principal>,
     nodes: BTreeMap<Principal, Measurements>,
 }
 
@@ -24,7 +25,11 @@ impl Nodes {
             .map(get_coordinator)
             .chain((0..ingest_count).map(get_ingest));
         let nodes = nodes.map(|node| (node, Default::default())).collect();
-        Self { site_count, nodes }
+        Self {
+            site_count,
+            busy_nodes: Vec::new(),
+            nodes,
+        }
     }
 
     fn set_copy_delays(&mut self, sender: u32, receivers: &[u32], delay_ms: u32) {
@@ -50,6 +55,7 @@ impl Nodes {
             node,
             silence: Duration::ZERO,
             faults: Vec::new(),
+            has_late_threads: self.busy_nodes.contains(&node),
             poll_delays: &it.0,
             copy_delays: &it.1,
         });
@@ -66,6 +72,20 @@ fn count_occurrences(nodes: impl Iterator<Item = Principal>) -> Vec<usize> {
     let mut counts = BTreeMap::new();
     nodes.for_each(|node| *counts.entry(node).or_insert(0) += 1);
     counts.into_values().collect()
+}
+
+#[test]
+fn late_coordinator_is_healthy_while_two_others_are_saturated() {
+    for (busy_ids, expected) in [(vec![0, 1], false), (vec![1, 2], true)] {
+        let mut nodes = Nodes::new(0, 4);
+        nodes.busy_nodes = busy_ids.into_iter().map(get_coordinator).collect();
+        for (node, (poll_delays, _)) in &mut nodes.nodes {
+            let peers = (0..4).filter(|&id| id != node.id);
+            poll_delays.extend(peers.map(|id| (CoordinatorId(id), 900 * u32::from(id == 0))));
+        }
+        let voting = nodes.assess().nodes[&get_coordinator(0)].voting;
+        assert_eq!(voting.is_healthy(), expected);
+    }
 }
 
 #[test]

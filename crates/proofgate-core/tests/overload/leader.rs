@@ -65,6 +65,7 @@ impl View {
             node,
             silence: Duration::ZERO,
             faults: Vec::new(),
+            has_late_threads: false,
             poll_delays: &[],
             copy_delays: &[],
         };
@@ -233,6 +234,7 @@ impl World {
                 node,
                 silence: self.now - heartbeat.received_at,
                 faults: faults.into_iter().flatten().collect(),
+                has_late_threads: false,
                 poll_delays: &heartbeat.coordinator_delays,
                 copy_delays: &heartbeat.copy_delays,
             }

@@ -22,7 +22,7 @@ pub(super) struct HeaderQueue {
     /// Held shared by each header, so that taking it exclusively flushes them all.
     in_flight: RwLock<()>,
     last_slow_header: RecentEvent,
-    probes: BankRuntimeProbes,
+    pub probes: BankRuntimeProbes,
 }
 
 /// One header in the queue. It leaves on drop.

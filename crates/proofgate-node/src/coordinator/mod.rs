@@ -177,10 +177,11 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     tasks.serve(&node, listener, router, move |peer| {
         evictor.authorize_peer(peer)
     });
-    tasks.spawn(
-        leader_connection
-            .send_heartbeats(move || (Some(ingest.get_load()), headers.is_overloaded())),
-    );
+    tasks.spawn(leader_connection.send_heartbeats(move || {
+        let mut load = ingest.get_load();
+        load.has_late_threads = headers.probes.was_overloaded();
+        (Some(load), headers.is_overloaded())
+    }));
     node.run_until_signal(&mut tasks).await?;
     replica.hand_over().await;
     Ok(())

@@ -230,6 +230,7 @@ impl Ingest {
             is_backlogged: has_backlog
                 || self.upload_queue.has_backlog()
                 || self.store.is_memory_exhausted(),
+            has_late_threads: false,
             copy_delays,
             write_rate: self.store.get_write_rate(),
             is_disk_slow: (self.replica.get()).is_some_and(|replica| replica.is_disk_slow()),

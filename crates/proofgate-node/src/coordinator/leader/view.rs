@@ -122,6 +122,7 @@ impl Leader {
                 node,
                 silence: silent_since.elapsed(),
                 faults: Vec::from_iter(faults.into_iter().filter_map(|it| it.1.then_some(it.0))),
+                has_late_threads: load.is_some_and(|it| it.has_late_threads),
                 poll_delays: &heartbeat.coordinator_delays,
                 copy_delays: load.map_or(&[], |it| &it.copy_delays),
             }
