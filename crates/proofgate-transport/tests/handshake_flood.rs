@@ -8,7 +8,7 @@ use std::{net::Ipv4Addr, time::Duration};
 
 use fixture::*;
 use futures::future::{join_all, select_all};
-use proofgate_transport::Client;
+use proofgate_core::{Principal, Role};
 use rlimit::Resource;
 use tokio::{
     io::AsyncReadExt,
@@ -81,8 +81,8 @@ async fn handshake_of_a_node_precedes_the_waiting_handshakes_of_banks() {
     let (consortium, server) = start_limited_server();
     let turns = server.state.handshake_turns.get().unwrap();
     let all_turns = turns.acquire_many(turns.available_permits() as u32).await;
-    let identity = consortium.issue_identity(BANK);
-    let banks = Vec::from_iter((0..200).map(|_| Client::new(&identity, None)));
+    let banks =
+        Vec::from_iter((0..200).map(|id| consortium.create_client(Principal::new(Role::Bank, id))));
     let calls = join_all(banks.iter().map(|bank| server.call(bank, GetPeer())));
     let call_as_node = async {
         wait_until(|| banks.iter().all(|bank| bank.get_byte_counts().0 > 0)).await;
@@ -96,7 +96,7 @@ async fn handshake_of_a_node_precedes_the_waiting_handshakes_of_banks() {
         drop(all_turns);
     };
     let (results, ()) = tokio::join!(calls, call_as_node);
-    assert!(results.iter().all(Result::is_ok), "{results:?}");
+    results.into_iter().for_each(|it| _ = it.unwrap());
 }
 
 /// The client frees a slot every 50 ms, for as long as the timeout of a table that is not saturated.
