@@ -32,7 +32,7 @@ def run_example(directory: Path) -> proofgate.PromotedModel:
     proofgate.write_initial_model(card_path, {"weight": np.zeros(5, np.float32)})
     proofgate.write_initial_model(wire_path, {"weight": np.zeros(2, np.float32)})
     (directory / "schema.json").write_text(json.dumps(["amount", "hour"]))
-    settings = {"duration": "6s", "min_participants": 1, "training.optimizer": "fedavg"}
+    settings = {"early_close": True, "min_participants": 1, "training.optimizer": "fedavg"}
     with ThreadPoolExecutor() as pool, start_cluster(directory, card_path, 3, settings) as cluster:
         options = [f"--model={wire_path}", "--banks=1-2", "--paused"]
         options += [f"--settings={write_settings(directory / 'wire.toml', settings)}"]
