@@ -152,14 +152,17 @@ impl RunningTasks {
         let (Some(task), operation) = order.statement.operation.split_task() else {
             return Ok(default);
         };
-        default.replica.catch_up().await?;
+        // A task is never deleted, and a second barrier would delay each of its orders.
+        let exists = || default.applied.read().tasks.contains_key(&task.id);
+        if !exists() {
+            default.replica.catch_up().await?;
+        }
         // An operator must be able to pause and to finish a task that cannot start.
         let needs_task = !matches!(
             operation,
             Operation::Pause | Operation::FinishTask | Operation::CreateTask
         );
-        let exists = default.applied.read().tasks.contains_key(&task.id);
-        match needs_task && exists {
+        match needs_task && exists() {
             true => Ok(self.get_task(task.id)?.operator_api.clone()),
             false => Ok(default),
         }

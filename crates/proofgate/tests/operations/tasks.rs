@@ -181,6 +181,11 @@ async fn second_task_trains_its_own_model_and_its_evidence_verifies_offline() {
         "task wire: resume (refused",
     );
 
+    shell.write_file("large.bin", vec![0; 1_000_000]);
+    let fill = "for _ in $(seq 9); do proofgate operator attach --file large.bin; done";
+    let attached = shell.expect_exit(fill, 1, "its limit of 8388608 bytes");
+    assert_eq!(attached.lines().count(), 8);
+
     cluster.kill_nodes();
     let verify = |command: &str| format!("proofgate {command} --consortium ../../consortium.toml");
     for (command, expected) in [
