@@ -22,6 +22,11 @@ an unrelated change of a tie moves a cell by up to 3 s.
 - Keeping a very slow node is worse than ejecting it, however long the queues are, because every fold waits for it. That was a wrong guess.
 - The last two rows gained nothing beyond the noise, and were dropped. A node at half speed still gets a nearly full share of the copies, and then brings no gain over a dead one.
 
+## Distant sites
+
+`distant_sites.toml` had a receipt p99 of 5.1 s on 32 idle cores, with a median of 2.0 s. A node reports a commit time of zero until it has measured two commits, and that became the baseline. The ordinary 430 ms then
+counted as a queue, and the limit shrank to 2 before it took a new baseline. A missing measurement is now ignored.
+
 ## Paired sites
 
 A fold moves one sum to each coordinator for each pair of sites with common bodies. Copies now prefer one other site, so four sites have two pairs instead of six. With three sites nothing changes.

@@ -48,7 +48,7 @@ pub struct NodeLoad {
     pub copy_delay: Duration,
     /// The time for which its oldest proof has waited for a verifier.
     pub verifier_delay: Duration,
-    /// The time that the coordinators take to commit one of its batches.
+    /// The time that the coordinators take to commit one of its batches, or zero before that is known.
     pub commit_time: Duration,
 }
 
@@ -206,6 +206,9 @@ impl Admission {
         );
         let (mut pressure, mut bottleneck) = (0.0, None);
         for ((sample, limit, resource), baseline) in delays.into_iter().zip(&mut self.baselines) {
+            if sample.is_zero() && resource == Bottleneck::Coordinators {
+                continue;
+            }
             *baseline = sample.min(*baseline);
             let share = (sample - *baseline).div_duration_f64(limit);
             if share > pressure {

@@ -12,7 +12,11 @@ fn queue_uploads(upload_count: u64, body_length: usize) -> Admission {
 
 #[test]
 fn small_bodies_wait_for_slow_verifiers_or_coordinators_which_the_backlog_names() {
-    let (idle, delay) = (NodeLoad::default(), Duration::from_secs(1));
+    let idle = NodeLoad {
+        commit_time: Duration::from_millis(1),
+        ..NodeLoad::default()
+    };
+    let delay = Duration::from_secs(1);
     let loads = [
         (
             NodeLoad {
@@ -38,6 +42,19 @@ fn small_bodies_wait_for_slow_verifiers_or_coordinators_which_the_backlog_names(
         (0..256).for_each(|key| admission.remove_upload(key));
         assert_eq!(admission.grant_uploads(now).len(), 192);
         assert_eq!(admission.get_backlog(), Some((expected, 552)));
+    }
+}
+
+#[test]
+fn commit_time_between_distant_sites_is_no_queue() {
+    let (mut admission, now) = (queue_uploads(1_000, BLOCK_BYTES), Instant::now());
+    assert_eq!(admission.grant_uploads(now).len(), 8);
+    for (commit_ms, expected) in [(0, 8), (450, 16), (450, 32)] {
+        admission.adjust_limit(NodeLoad {
+            commit_time: Duration::from_millis(commit_ms),
+            ..NodeLoad::default()
+        });
+        assert_eq!(admission.grant_uploads(now).len(), expected);
     }
 }
 
