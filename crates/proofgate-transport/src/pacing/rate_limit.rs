@@ -75,8 +75,9 @@ impl RateLimit {
         if !load.drain_duration.is_zero() {
             return;
         }
-        let is_overloaded = sample.retransmitted_bytes >= MIN_RETRANSMITTED_BYTES
-            && sample.retransmitted_bytes as f64 > HEAVY_LOSS_SHARE * acknowledged_bytes
+        let has_heavy_loss = sample.retransmitted_bytes >= MIN_RETRANSMITTED_BYTES
+            && sample.retransmitted_bytes as f64 > HEAVY_LOSS_SHARE * acknowledged_bytes;
+        let is_overloaded = has_heavy_loss
             && load.peak_rate >= MIN_UTILIZATION * self.rate
             && load.average_rate >= MIN_UTILIZATION * load.peak_rate
             && load.average_rate < FULL_UTILIZATION * self.rate
@@ -86,13 +87,12 @@ impl RateLimit {
             let rate = REDUCED_GAIN * load.peak_rate;
             self.rate = rate.clamp(self.rate / 2.0, self.rate).max(MIN_RATE);
             (self.has_overloaded, load.drain_duration) = (true, DRAIN_DURATION);
+        } else if self.has_overloaded {
+            self.rate = self.rate.max(STEADY_GAIN * load.average_rate);
         } else {
-            let gain = if self.has_overloaded {
-                STEADY_GAIN
-            } else {
-                STARTUP_GAIN
-            };
-            self.rate = self.rate.max(gain * load.average_rate);
+            // The average would take a whole delivery to catch up. A sample above the limit is a backlog of acknowledgements.
+            let lossless_rate = latest_rate.min(self.rate) * f64::from(!has_heavy_loss);
+            self.rate = (self.rate).max(STARTUP_GAIN * load.average_rate.max(lossless_rate));
         }
     }
 
@@ -142,6 +142,12 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn the_first_load_fills_a_fast_link() {
+        let (delivered, _) = run_load(&mut RateLimit::default(), 1_250e6, 0.0);
+        assert!(delivered > 0.9, "{delivered}");
     }
 
     #[test]
