@@ -11,6 +11,9 @@ use crate::{CoordinatorId, Digest, Principal, PublicKey, Violation, encoding};
 /// Covers the signatures between their arrival and their last check, in the largest burst.
 const SIGNATURE_CACHE_CAPACITY: usize = 1 << 16;
 
+static VALID_SIGNATURES: LazyLock<Cache<blake3::Hash, ()>> =
+    LazyLock::new(|| Cache::new(SIGNATURE_CACHE_CAPACITY));
+
 /// A value that can be signed.
 pub trait Statement: Serialize {
     /// Separates this statement type and its format version from every other.
@@ -96,12 +99,24 @@ pub(crate) fn verify_signature_once<T: Statement>(
     key: PublicKey,
     signature: &Signature,
 ) -> Result<(), SignatureError> {
-    static VALID: LazyLock<Cache<blake3::Hash, ()>> =
-        LazyLock::new(|| Cache::new(SIGNATURE_CACHE_CAPACITY));
+    let entry = hash_signature(digest, key, signature);
+    VALID_SIGNATURES.get_or_insert_with(&entry, || verify_signature::<T>(digest, key, signature))
+}
+
+fn hash_signature(digest: Digest, key: PublicKey, signature: &Signature) -> blake3::Hash {
     let mut hasher = blake3::Hasher::new();
     hasher.update(&digest.0).update(&key.0);
-    let entry = hasher.update(&signature.to_bytes()).finalize();
-    VALID.get_or_insert_with(&entry, || verify_signature::<T>(digest, key, signature))
+    hasher.update(&signature.to_bytes()).finalize()
+}
+
+/// Signs `digest`, and memoizes the signature, which a coordinator meets again in its log.
+pub(crate) fn sign_digest(digest: Digest, signing_key: &SigningKey) -> Signature {
+    let (signature, key) = (
+        signing_key.sign(&digest.0),
+        PublicKey(signing_key.verifying_key().to_bytes()),
+    );
+    VALID_SIGNATURES.insert(hash_signature(digest, key, &signature), ());
+    signature
 }
 
 /// A statement with the signature of one node or operator.
@@ -119,7 +134,7 @@ impl<T: Statement> Signed<T> {
     /// Signs `statement` as `signer`.
     pub fn sign(statement: T, signer: Principal, signing_key: &SigningKey) -> Self {
         Self {
-            signature: signing_key.sign(&statement.compute_digest().0),
+            signature: sign_digest(statement.compute_digest(), signing_key),
             statement,
             signer,
         }

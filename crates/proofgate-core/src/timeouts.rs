@@ -229,8 +229,9 @@ impl Timeouts {
         first_latency: Option<Duration>,
     ) -> Duration {
         const MARGIN: Duration = Duration::from_millis(20);
-        let expected = MARGIN + Duration::from_secs_f64(byte_count as f64 / MIN_CHECK_RATE);
-        MARGIN + 2 * (self.round_trip + first_latency.unwrap_or(expected))
+        // A hedge repeats the checks, so an idle first holder must not make a busy one seem late.
+        let work = Duration::from_secs_f64(byte_count as f64 / MIN_CHECK_RATE);
+        MARGIN + 2 * (self.round_trip + work + first_latency.unwrap_or(MARGIN))
     }
 
     /// Returns the time for which the header of a small body waits to share the entry of its batch.

@@ -29,7 +29,7 @@ use std::sync::Arc;
 
 pub use attestation::Attestation;
 pub use chain::{Head, Seal};
-use ed25519_dalek::{Signature, Signer as _};
+use ed25519_dalek::Signature;
 pub use eviction::{
     Eviction, RecordSummary, Report, Resolution, SealProgress, Settlement, SignedSettlement,
 };
@@ -51,6 +51,7 @@ pub use self::{
 use self::{record::SignedState, rule::Rules};
 use crate::{
     Committee, CommitteeChain, Consortium, Digest, Signed, Statement,
+    signed::sign_digest,
     state::{ClusterState, Subject},
 };
 
@@ -114,7 +115,7 @@ impl Signer {
         for subject in subjects {
             match self.approve(state, subject) {
                 Ok((subject, digest)) => {
-                    let signature = self.keys.signing_key.sign(&digest.0);
+                    let signature = sign_digest(digest, &self.keys.signing_key);
                     output.signatures.push((subject, signature));
                 }
                 Err(denial) => _ = output.denial.get_or_insert(denial),
@@ -238,7 +239,7 @@ impl Signer {
         Signed {
             statement,
             signer: self.keys.id.into(),
-            signature: self.keys.signing_key.sign(&digest.0),
+            signature: sign_digest(digest, &self.keys.signing_key),
         }
     }
 

@@ -98,7 +98,8 @@ async fn endorse_subjects(coordinator: &LocalCoordinator, subjects: &BTreeSet<Su
         });
     let commands: Vec<_> = commands.collect();
     if !commands.is_empty() {
-        _ = coordinator.replica.queue_as_leader(commands).await;
+        // Folds pace these entries already, and receipts wait for them.
+        _ = coordinator.replica.commit_as_leader(commands).await;
     }
     is_completed_by(&applied.read(), subjects, &[])
 }
