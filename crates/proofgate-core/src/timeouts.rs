@@ -375,16 +375,10 @@ fn compute_slack(remaining: Duration) -> Duration {
 }
 
 /// Returns the mean time between the log entries that carry submissions, under load and while a round is open.
-/// Each entry costs every coordinator two syncs and two calls, and a receipt waits for about two intervals.
-pub fn compute_entry_interval(
-    commit_duration: Duration,
-    body_length: usize,
-    remaining: Duration,
-) -> Duration {
+/// Each entry costs every coordinator two syncs and two calls.
+pub fn compute_entry_interval(body_length: usize, remaining: Duration) -> Duration {
     let latency_limit = (compute_upload_time(body_length) / 12).min(TICK_INTERVAL / 4);
-    (commit_duration / 2)
-        .clamp(Duration::from_millis(6), Duration::from_millis(12))
-        .max(latency_limit.min(compute_slack(remaining)))
+    (latency_limit.min(compute_slack(remaining))).max(Duration::from_millis(12))
 }
 
 /// Returns the time after which a batch of proofs counts as hung: over 300 times what it needs on a free core.
@@ -428,15 +422,13 @@ mod tests {
 
     #[test]
     fn entries_of_large_bodies_are_further_apart_until_the_deadline_is_near() {
-        for (commit_ms, body_length, remaining_ms, expected_ms) in [
-            (2, 55_000, 60_000, 6),
-            (200, 750_000, 60_000, 12),
-            (2, 6_000_000, 60_000, 40),
-            (2, 60_000_000, 60_000, 50),
-            (2, 6_000_000, 300, 6),
+        for (body_length, remaining_ms, expected_ms) in [
+            (55_000, 60_000, 12),
+            (6_000_000, 60_000, 40),
+            (60_000_000, 60_000, 50),
+            (6_000_000, 300, 12),
         ] {
-            let [commit, remaining] = [commit_ms, remaining_ms].map(Duration::from_millis);
-            let interval = compute_entry_interval(commit, body_length, remaining);
+            let interval = compute_entry_interval(body_length, Duration::from_millis(remaining_ms));
             assert_eq!(interval.as_millis(), expected_ms);
         }
     }

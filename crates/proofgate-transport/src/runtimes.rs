@@ -10,6 +10,9 @@ use tokio::runtime::{Builder, Handle, Runtime};
 /// Under a CPU shortage, a handshake thread gets a third of the share of the other threads.
 const HANDSHAKE_NICENESS: i32 = 5;
 
+/// Banks bring more work than nodes, and their idle threads cost no wake-ups.
+const THREADS_PER_WORKER: usize = 2;
+
 /// The handles with which a server spawns its tasks.
 pub(crate) struct Runtimes {
     /// The caller's runtime, which serves nodes and operators.
@@ -27,7 +30,8 @@ pub(crate) struct RuntimeGuard(Vec<Runtime>);
 impl Runtimes {
     pub fn start() -> (Self, RuntimeGuard) {
         let nodes = Handle::current();
-        let thread_count = nodes.metrics().num_workers();
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        let thread_count = core_count.min(THREADS_PER_WORKER * nodes.metrics().num_workers());
         let start_runtime = |name: &str, worker_count, on_thread_start: fn()| {
             let runtime = Builder::new_multi_thread()
                 .worker_threads(worker_count)

@@ -28,7 +28,7 @@ use super::{blob_files::BlobFiles, proposals::list_proposed_blobs, step_record::
 use crate::{
     files::list_file_names,
     leader_connection::LeaderConnection,
-    node::{Node, relay_status, run_blocking, to_retry},
+    node::{Node, relay_status, run_blocking, run_computation, to_retry},
     raft::{AppliedState, Replica},
     rpc::StoreBlob,
 };
@@ -261,7 +261,8 @@ impl BlobStore {
             return tokio::try_join!(self.store_blob(model), self.store_blob(state))
                 .map(Into::into);
         };
-        let hash_blob = |bytes| run_blocking(move || ChunkedBlob::compute(bytes));
+        let hash_blob =
+            |bytes: Bytes| run_computation(bytes.len(), move || ChunkedBlob::compute(bytes));
         let (model, state, step) =
             tokio::join!(hash_blob(model), hash_blob(state), hash_blob(step));
         let (blobs, step) = ([model, state], step.get_reference());
@@ -318,7 +319,7 @@ impl BlobStore {
     }
 
     pub async fn cache_blob(&self, bytes: Bytes) -> BlobRef {
-        let chunked = run_blocking(move || ChunkedBlob::compute(bytes)).await;
+        let chunked = run_computation(bytes.len(), move || ChunkedBlob::compute(bytes)).await;
         let blob = chunked.get_reference();
         self.cache.insert(chunked);
         blob
@@ -337,15 +338,6 @@ impl BlobStore {
         }
     }
 
-    pub async fn write_reserved(
-        &self,
-        blob: BlobRef,
-        bytes: Bytes,
-        permit: OwnedSemaphorePermit,
-    ) -> Result<(), Status> {
-        (self.run_reserved(blob, permit, move |files| files.write_file(blob, &bytes))).await
-    }
-
     /// Runs `write`, which makes `blob` durable, and raises an alarm if it fails.
     pub async fn run_write(
         &self,
@@ -356,7 +348,8 @@ impl BlobStore {
         self.run_reserved(blob, permit, write).await
     }
 
-    async fn run_reserved(
+    /// Does the same with the permit of [`Self::reserve_write`].
+    pub async fn run_reserved(
         &self,
         blob: BlobRef,
         permit: OwnedSemaphorePermit,

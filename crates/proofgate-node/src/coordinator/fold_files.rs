@@ -15,8 +15,13 @@ use proofgate_core::{
 };
 use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
 
-use super::{blobs::BlobStore, fold_index};
-use crate::{failpoint, files::SYNCED_FOLD_BYTES, node::run_blocking, raft::Replica};
+use super::{blob_files::BlobFiles, blobs::BlobStore, fold_index};
+use crate::{
+    failpoint,
+    files::{SYNCED_FOLD_BYTES, sync_parent},
+    node::run_blocking,
+    raft::Replica,
+};
 
 pub(super) struct FoldFiles {
     replica: Arc<Replica>,
@@ -138,16 +143,19 @@ impl FoldFiles {
             });
         });
         failpoint::wait_while_armed("fold_write").await;
-        let (written, listed) = tokio::join!(
-            self.blobs.write_reserved(fold.masked_sum, encoded, permit),
-            self.write_index(indexed)
-        );
+        // One sync of the directory covers the entry and the blob.
+        let write = move |files: &BlobFiles| {
+            fold_index::create_entry(&files.directory, indexed)?;
+            files.write_file(fold.masked_sum, &encoded)
+        };
+        let written = self
+            .blobs
+            .run_reserved(fold.masked_sum, permit, write)
+            .await;
         // It is listed only now, so that no deletion precedes the write.
         self.retention.lock().record_write(indexed);
         self.write_ended.notify_one();
-        if written.is_err() || listed.is_err() {
-            return Err(FoldError::NoMajority);
-        }
+        written.or(Err(FoldError::NoMajority))?;
         SYNCED_FOLD_BYTES.fetch_add(fold.masked_sum.length, Relaxed);
         failpoint::trigger("fold_stored");
         self.known.send_modify(|known| {
@@ -158,7 +166,10 @@ impl FoldFiles {
 
     async fn write_index(&self, indexed: StoredFold) -> io::Result<()> {
         let blobs = self.blobs.clone();
-        run_blocking(move || fold_index::write_entry(blobs.get_directory(), indexed)).await
+        run_blocking(move || {
+            sync_parent(&fold_index::create_entry(blobs.get_directory(), indexed)?)
+        })
+        .await
     }
 
     /// Deletes the sums with fewer participants than the synced one, and those of ended rounds.

@@ -11,7 +11,7 @@ use std::{
 
 use proofgate_core::{BlobRef, folding::StoredFold, state::Fold};
 
-use crate::files::{list_file_names, sync_parent};
+use crate::files::list_file_names;
 
 const PREFIX: &str = ".fold-";
 
@@ -20,10 +20,11 @@ pub(super) fn list_folds(directory: &Path) -> io::Result<Vec<StoredFold>> {
     Ok(names.iter().filter_map(|name| parse_name(name)).collect())
 }
 
-pub(super) fn write_entry(directory: &Path, stored: StoredFold) -> io::Result<()> {
+/// Returns the path of the entry, which is durable once `directory` is synced.
+pub(super) fn create_entry(directory: &Path, stored: StoredFold) -> io::Result<PathBuf> {
     let path = get_path(directory, stored);
     File::create(&path)?;
-    sync_parent(&path)
+    Ok(path)
 }
 
 pub(super) fn remove_entry(directory: &Path, stored: StoredFold) -> io::Result<()> {

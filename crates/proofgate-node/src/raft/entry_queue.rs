@@ -1,11 +1,7 @@
 //! The leader's group commit of submissions and of the signatures on their receipts.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use proofgate_core::{
     Body,
     decision::SubmissionBatch,
@@ -41,12 +37,9 @@ pub(super) fn start_entry_queue(forwarder: Arc<Forwarder>) -> EntryQueue {
         }
         verify.into_iter().chain([command])
     };
-    let commit_duration = Arc::<Mutex<Duration>>::default();
-    let latest_duration = commit_duration.clone();
     // After the deadline, every bank waits for the last entries.
     let get_interval = move || match &applied.read().round {
         Some(round) if round.phase == Phase::Open => compute_entry_interval(
-            *latest_duration.lock(),
             Body::get_length(&round.to_context().parameters),
             Duration::from_millis(round.clock.get_remaining_ms()),
         ),
@@ -55,16 +48,15 @@ pub(super) fn start_entry_queue(forwarder: Arc<Forwarder>) -> EntryQueue {
     let commit = move |proposals: Vec<Vec<_>>| {
         let commands = proposals.into_iter().flatten().flat_map(&defer_acceptances);
         let commands = SubmissionBatch::merge_commands(commands);
-        let (forwarder, commit_duration) = (forwarder.clone(), commit_duration.clone());
+        let forwarder = forwarder.clone();
         async move {
-            let (mut log_index, start) = (0, Instant::now());
+            let mut log_index = 0;
             for entry in split_commands(commands) {
                 let acceptances = &forwarder.applied.acceptances;
                 let committed = forwarder.commit_as_leader(entry).await;
                 log_index =
                     committed.inspect_err(|_| acceptances.lock().forget_unlogged_holders())?;
             }
-            *commit_duration.lock() = start.elapsed();
             Ok(log_index)
         }
     };
