@@ -1,5 +1,7 @@
 //! `proofgate bench`.
 
+mod size;
+
 use clap::Subcommand;
 use proofgate_core::list_segment_bounds;
 use proofgate_model::TrainingSettings;
@@ -26,6 +28,18 @@ pub enum BenchCommand {
         #[arg(long)]
         json: bool,
     },
+    /// Print the machines, the memory and the bandwidth that a round needs at four sites, with the default settings
+    Size {
+        /// The number of banks, of which four fifths send in the last 30 s
+        #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+        banks: u32,
+        /// The number of trained parameters
+        #[arg(long)]
+        parameters: usize,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
     /// Move the bytes of a workload over plain TCP, with no service
     #[cfg(feature = "simulator")]
     #[command(subcommand)]
@@ -37,6 +51,11 @@ impl BenchCommand {
         let (dimension, coordinate_bound, has_report, threads, json) = match self {
             #[cfg(feature = "simulator")]
             Self::Floor(command) => return command.run(),
+            Self::Size {
+                banks,
+                parameters,
+                json,
+            } => return print_figures(&size::estimate_round(banks, parameters)?, json),
             Self::Proof {
                 dimension,
                 coordinate_bound,
@@ -48,10 +67,14 @@ impl BenchCommand {
         let plan = TrainingSettings::default().resolve(1)?;
         let segment = list_segment_bounds(&plan).pop().filter(|_| has_report);
         let report = proofgate_proof::bench::run(dimension, coordinate_bound, segment, threads)?;
-        print_line(if json {
-            serde_json::to_string_pretty(&report)?
-        } else {
-            toml::to_string(&report)?.trim_end().to_owned()
-        })
+        print_figures(&report, json)
     }
+}
+
+fn print_figures(figures: &impl serde::Serialize, is_json: bool) -> anyhow::Result<()> {
+    print_line(if is_json {
+        serde_json::to_string_pretty(figures)?
+    } else {
+        toml::to_string(figures)?.trim_end().to_owned()
+    })
 }

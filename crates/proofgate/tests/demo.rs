@@ -1,4 +1,4 @@
-//! `proofgate demo`, `init`, `cluster up` and `bench proof`.
+//! `proofgate demo`, `init`, `cluster up`, `bench proof` and `bench size`.
 
 use std::{
     fs,
@@ -184,4 +184,22 @@ fn proof_benchmark_prints_every_figure() {
     ] {
         assert!(report[key].as_f64() > Some(0.0), "{key} in {report}");
     }
+}
+
+#[test]
+fn size_estimate_matches_the_measured_round_and_refuses_an_oversized_model() {
+    let estimate_round = |parameters: u64| {
+        let arguments = format!("bench size --banks 3000 --parameters {parameters} --json");
+        create_command(Path::new("."), &arguments).output().unwrap()
+    };
+    let estimate: serde_json::Value =
+        serde_json::from_slice(&estimate_round(2_000_000).stdout).unwrap();
+    assert_eq!(estimate["ingest_machines"], 8, "{estimate}");
+    assert_eq!(estimate["peak_updates_per_second"], 80.0, "{estimate}");
+    let refusal = estimate_round(100_000_000);
+    let message = String::from_utf8(refusal.stderr).unwrap();
+    assert!(
+        !refusal.status.success() && message.contains("67108864"),
+        "{message}"
+    );
 }

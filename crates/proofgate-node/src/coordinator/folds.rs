@@ -8,7 +8,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use proofgate_core::{
-    Participants, Signed,
+    Digest, Participants, Signed, Statement, WeightClasses,
     folding::{FoldError, FoldReply, select_late_nodes},
     state::{CheckedFold, ClusterState, Fold, Round},
     timeouts::{NODE_LOST_TIMEOUT, QUIET_POLL_INTERVAL, RETRY_DELAY},
@@ -40,6 +40,8 @@ pub(super) struct FoldRunner {
     pub files: Arc<FoldFiles>,
     /// The latest request is last.
     jobs: Mutex<Vec<Job>>,
+    /// Those of the latest announcement that had a fold, with its digest.
+    classes: Mutex<Option<(Digest, Arc<WeightClasses>)>>,
 }
 
 struct Job {
@@ -72,6 +74,7 @@ impl FoldRunner {
             signer,
             files,
             jobs: Mutex::default(),
+            classes: Mutex::default(),
         })
     }
 
@@ -160,6 +163,17 @@ impl FoldRunner {
         handles
     }
 
+    /// Returns the weight classes of `round`, the current one of `state`. Deriving them takes a pass over the roster.
+    fn get_classes(&self, state: &ClusterState, round: &Round) -> Arc<WeightClasses> {
+        let (digest, mut cached) = (
+            round.announcement.statement.compute_digest(),
+            self.classes.lock(),
+        );
+        cached.take_if(|(known, _)| *known != digest);
+        let derive = || (digest, state.derive_current_classes().into());
+        cached.get_or_insert_with(derive).1.clone()
+    }
+
     async fn run_job(
         self: Arc<Self>,
         request: Arc<ComputeFold>,
@@ -176,10 +190,8 @@ impl FoldRunner {
                     .round
                     .as_ref()
                     .filter(|it| it.get_id() == request.round);
-                let (round, classes) = (
-                    round.ok_or(FoldError::NoMajority)?,
-                    state.derive_current_classes(),
-                );
+                let round = round.ok_or(FoldError::NoMajority)?;
+                let classes = self.get_classes(&state, round);
                 let work = request.plan.derive_work(round, &state.registry, &classes);
                 (state.registry.clone(), round.to_context().parameters, work)
             };
