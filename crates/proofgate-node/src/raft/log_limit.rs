@@ -13,8 +13,8 @@ use super::{RaftTypes, Replica, message_check::MessageError, types::Entry};
 
 /// A longer log is replaced by a snapshot, during a round too. A large roster raises the limit within this range.
 const COMPACTION_BYTES: RangeInclusive<usize> = 128 << 20..=384 << 20;
-/// The entries of one submission are shorter than this, beside its commitment.
-const SUBMISSION_BYTES: usize = 8 << 10;
+/// Three times what the entries of one submission take beside its commitment, with 28 ingest nodes and a site lost.
+const SUBMISSION_BYTES: usize = 24 << 10;
 /// A longer log takes no entry until it is compacted. An honest leader's uncommitted entries are far shorter.
 const MAX_LOG_BYTES: usize = 512 << 20;
 const COMPACTION_INTERVAL: Duration = Duration::from_millis(200);
@@ -58,6 +58,10 @@ impl Replica {
             let limit = compute_compaction_bytes(&self.applied.read_cluster());
             let index = self.applied.get_index();
             if index > purged_index && self.log.get_byte_count() > limit {
+                tracing::info!(
+                    limit,
+                    "compacting the log, which exceeds its limit in bytes"
+                );
                 self.purge_applied_entries().await;
                 purged_index = index;
             }
