@@ -117,9 +117,9 @@ pub(crate) fn compute_backoff(failure_count: u32) -> Duration {
     (backoff.compute_delay(failure_count)).mul_f64(rand::random_range(0.5..=1.0))
 }
 
-/// Returns the delay before a coordinator is called again. A failure that outlasts an election may
+/// Returns the delay before a call or an upload is repeated. A failure that outlasts an election may
 /// be an overload, which fast retries of every bank would sustain, so the delay keeps growing.
-fn compute_coordinator_backoff(failure_count: u32) -> Duration {
+pub(crate) fn compute_lasting_backoff(failure_count: u32) -> Duration {
     let factor = failure_count.saturating_sub(FAST_RETRY_COUNT) + 1;
     compute_backoff(failure_count) * factor.min(MAX_BACKOFF_FACTOR)
 }
@@ -325,7 +325,7 @@ impl Session {
                     }
                     Err(_) => _ = failure_sender.unbounded_send(()),
                 }
-                sleep(compute_coordinator_backoff(failure_count)).await;
+                sleep(compute_lasting_backoff(failure_count)).await;
                 failure_count += 1;
             }
         };

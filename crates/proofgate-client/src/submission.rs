@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::{
     Error, Session,
     answer_error::AnswerError,
-    failover::{Schedule, compute_backoff},
+    failover::{Schedule, compute_backoff, compute_lasting_backoff},
     run_blocking, storage,
     upload::UploadHistory,
     upload_record::UploadRecord,
@@ -358,7 +358,7 @@ impl Session {
         history: &mut UploadHistory,
     ) -> Result<bool, Error> {
         if let Some(failure_count) = history.attempt_count.checked_sub(1) {
-            tokio::time::sleep(compute_backoff(failure_count)).await;
+            tokio::time::sleep(compute_lasting_backoff(failure_count)).await;
         }
         history.attempt_count += 1;
         let body = match outgoing.body.clone().load_bytes().await {

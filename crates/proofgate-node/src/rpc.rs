@@ -175,7 +175,7 @@ pub struct HeartbeatResponse {
 #[derive(Clone, Debug)]
 pub struct ListHeldBodies(pub RoundId);
 
-/// Asks an ingest role for the milliseconds since it last heard from a bank, or `u64::MAX`.
+/// Asks an ingest role for the milliseconds since a bank's latest handshake, or `u64::MAX`. It is 0 after a recent call.
 #[derive(Clone, Debug)]
 pub struct GetBankSilence(pub proofgate_core::BankId);
 

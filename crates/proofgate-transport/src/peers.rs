@@ -16,12 +16,20 @@ pub enum PeerGroup {
     Clients(Role),
 }
 
+/// When a bank has last reached a server.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct BankContact {
+    /// The end of its latest handshake.
+    pub connected_at: Option<Instant>,
+    /// The start of its latest call.
+    pub called_at: Option<Instant>,
+}
+
 /// The traffic with each peer, and the coordinators that have moved.
 #[derive(Default)]
 pub struct Peers {
     traffic: Mutex<BTreeMap<PeerGroup, Arc<Traffic>>>,
-    /// When each bank last completed a handshake, or started or ended a call.
-    contact_times: Mutex<BTreeMap<Principal, Instant>>,
+    contacts: Mutex<BTreeMap<Principal, BankContact>>,
     committees: Mutex<Option<CommitteeChain>>,
 }
 
@@ -36,14 +44,14 @@ impl Peers {
         )
     }
 
-    /// Returns when `bank` last completed a handshake with this process, or started or ended a call.
-    pub fn find_contact_time(&self, bank: Principal) -> Option<Instant> {
-        self.contact_times.lock().get(&bank).copied()
+    /// Returns when `bank` has last reached this process.
+    pub fn get_contact(&self, bank: Principal) -> BankContact {
+        self.contacts.lock().get(&bank).copied().unwrap_or_default()
     }
 
-    pub(crate) fn record_contact(&self, peer: Principal) {
+    pub(crate) fn update_contact(&self, peer: Principal, update: impl FnOnce(&mut BankContact)) {
         if peer.role == Role::Bank {
-            self.contact_times.lock().insert(peer, Instant::now());
+            update(self.contacts.lock().entry(peer).or_default());
         }
     }
 

@@ -159,7 +159,9 @@ impl Server {
         let distrusted = async move { identity.wait_until_distrusted(credentials, chain).await };
         let runtime = self.choose_runtime(peer, stream.get_ref().1.alpn_protocol());
         stream.get_mut().0.move_to_runtime(&runtime)?;
-        self.identity.get_peers().record_contact(peer.principal);
+        (self.identity.get_peers()).update_contact(peer.principal, |it| {
+            it.connected_at = Some(Instant::now().into())
+        });
         let peer_traffic = self.identity.get_peers().get_traffic(peer.principal);
         stream.get_mut().0.peer_traffic = Some(peer_traffic);
         if stream.get_ref().1.alpn_protocol() == Some(RELAY_PROTOCOL.as_bytes()) {
@@ -281,11 +283,8 @@ impl Server {
                     };
                     let call = (route.handler)(caller, reader, responder);
                     let active_call = session.activity.start_call();
-                    let (identity, peer) = (self.identity.clone(), session.peer.principal);
                     tokio::spawn(permit.attach_to(async move {
-                        identity.get_peers().record_contact(peer);
                         call.await;
-                        identity.get_peers().record_contact(peer);
                         drop(active_call);
                     }));
                 }
@@ -308,6 +307,9 @@ impl Server {
         request: &http::Request<h2::RecvStream>,
     ) -> Result<(Arc<Route>, RequestPermit), Status> {
         let (role, path) = (session.peer.principal.role, request.uri().path());
+        (self.identity.get_peers()).update_contact(session.peer.principal, |it| {
+            it.called_at = Some(Instant::now().into())
+        });
         if !role.is_node() {
             crate::wire::check_protocol_version(request.headers())?;
         }

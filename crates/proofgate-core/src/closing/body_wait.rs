@@ -161,13 +161,15 @@ impl BodyWait {
         for node in health.list_live_nodes().filter(|it| !it.refuses_uploads()) {
             let uploads = (self.bodies.iter()).filter_map(|(&id, it)| Some((id, it.0.last_byte?)));
             let uploads = uploads.filter(|(_, last_byte)| last_byte.node == node.node);
+            // Its banks may have left it for its late statuses.
+            let is_busy = node.is_overloaded || node.is_backlogged;
             let (ids, node) = (find_shared_outage(node, uploads.collect()), node.node);
             let is_new = !previous_nodes.contains(&node);
             // The uploads of a node whose heartbeats have just stopped look the same.
             if ids.is_empty() || (is_new && health.is_suspect(node)) {
                 continue;
             }
-            if is_new {
+            if is_new && !is_busy {
                 let silent_count = count_banks(ids.iter().copied()) as u32;
                 alarms.push(RoundAlarm::UploadsSilent { node, silent_count });
             }

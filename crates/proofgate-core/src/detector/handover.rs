@@ -35,6 +35,8 @@ pub struct Handover {
     has_late_predecessor: bool,
     /// When it was last not in a slow minority.
     timely_at: Duration,
+    /// When the others were last too slow to form a majority without it.
+    needed_at: Duration,
     /// When a majority last called it, or did not answer it.
     reachable_at: Duration,
 }
@@ -70,13 +72,25 @@ impl Handover {
         if !is_slow_minority(own, voters) {
             self.timely_at = now;
         }
+        // Saturated links and disks delay each coordinator in turn, and make an election last for many seconds.
+        let is_degraded = |it: &Capabilities| matches!(it.voting, Health::Degraded(_));
+        let other_count = (voters.iter().filter(|it| !is_degraded(it)).count()
+            + usize::from(is_degraded(&own)))
+        .saturating_sub(1);
+        if other_count < Committee::compute_majority(voters.len()) {
+            self.needed_at = now;
+        }
         // By then a further poll has been reported.
         let confirmed_at = self.timely_at + COORDINATOR_POLL_INTERVAL + HEARTBEAT_INTERVAL;
         // If two leaders in a row answer late, leading is the likely cause, and a third would too.
         let is_repeated =
             self.has_late_predecessor && own.voting == Health::Degraded(Cause::LateAnswers);
         let min_duration = MIN_LEADERSHIP_DURATION * if is_repeated { 12 } else { 1 };
-        if now > confirmed_at.max(min_duration) {
+        if now
+            > confirmed_at
+                .max(min_duration)
+                .max(self.needed_at + MIN_LEADERSHIP_DURATION)
+        {
             Some(HandoverCause::Slow)
         } else {
             (now >= self.reachable_at + NODE_LOST_TIMEOUT).then_some(HandoverCause::Unreachable)

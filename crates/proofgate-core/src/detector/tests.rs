@@ -254,6 +254,20 @@ fn alarm_names_a_node_that_stays_degraded_for_longer_than_one_measurement() {
 }
 
 #[test]
+fn slow_leader_stays_until_the_others_have_been_timely_for_five_seconds() {
+    let (slow, healthy) = (
+        Capabilities::from_causes([Cause::SlowDisk]),
+        Capabilities::default(),
+    );
+    let mut handover = Handover::default();
+    let resigns = |&seconds: &u64| {
+        let voters = [slow, healthy, if seconds <= 10 { slow } else { healthy }];
+        (handover.step((slow, &voters), true, Duration::from_secs(seconds))).is_some()
+    };
+    assert_eq!((0..100).find(resigns), Some(16));
+}
+
+#[test]
 fn second_leader_in_a_row_that_answers_late_stays_for_a_minute() {
     use Cause::{LateAnswers, SlowDisk};
     for (causes, expected_s) in [

@@ -385,6 +385,10 @@ impl Intake {
         if !needs_upload(round, attempt, view) {
             return Ok(None);
         }
+        // Every node would refuse the body, and a small one is sent whole with each call.
+        if !received.is_fresh() {
+            return Err(to_retry("this coordinator does not reach the leader"));
+        }
         if !view.can_store_bodies() {
             return Err(to_retry(format!(
                 "{} ingest roles are up; a body needs {}, at two sites",

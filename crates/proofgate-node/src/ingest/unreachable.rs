@@ -25,6 +25,7 @@ use crate::{
 
 /// Fewer banks may have faults of their own.
 const MIN_BANK_COUNT: usize = 3;
+const CALL_MEMORY: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub(super) struct UnreachableNodes {
@@ -74,7 +75,12 @@ pub(super) async fn handle_silence(
     _: Peer,
     GetBankSilence(bank): GetBankSilence,
 ) -> Result<u64, Status> {
-    let time = (ingest.node.identity.get_peers()).find_contact_time(bank.into());
+    let contact = (ingest.node.identity.get_peers()).get_contact(bank.into());
+    // A bank keeps naming a node that was silent much earlier in its upload.
+    if (contact.called_at).is_some_and(|it| it.elapsed() < CALL_MEMORY) {
+        return Ok(0);
+    }
+    let time = contact.connected_at;
     Ok(time.map_or(u64::MAX, |it| it.elapsed().as_millis() as u64))
 }
 
@@ -97,7 +103,7 @@ impl Ingest {
         }
     }
 
-    /// A bank cannot tell a late answer from none. But its handshake, its call or the cancellation of that does arrive
+    /// A bank cannot tell a late answer from none. But its handshake or its call does arrive
     /// at a node behind a full link or a busy CPU, so the suspect is asked once those have had their time.
     async fn check_suspect(
         self: Arc<Self>,
