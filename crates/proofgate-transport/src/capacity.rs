@@ -22,6 +22,9 @@ const RESERVE_RANGE: std::ops::RangeInclusive<usize> = 128..=4_096;
 /// The newest connections, this fraction of all, may only be waiting for their first call and do not count as idle.
 const GRACE_DIVISOR: usize = 64;
 
+/// Bounds the memory and the delay of the queued handshakes, which anybody can open.
+const LOANS_PER_HANDSHAKE: usize = 4;
+
 /// One address has this fraction of the handshakes as its share.
 const ADDRESS_SHARE_DIVISOR: usize = 16;
 
@@ -158,7 +161,8 @@ impl ConnectionTable {
     /// Lends a free file to a handshake, until a connection needs it.
     pub fn try_lend_file(self: &Arc<Self>) -> Option<TableEntry> {
         let files = &mut *self.files.lock();
-        (files.connections.len() + files.loans.len() < self.max_connections).then(|| {
+        let is_free = files.connections.len() + files.loans.len() < self.max_connections;
+        (is_free && files.loans.len() < LOANS_PER_HANDSHAKE * self.max_handshakes).then(|| {
             let (sender, entry) = self.create_entry();
             files.loans.insert(entry.key, sender);
             entry
@@ -222,6 +226,16 @@ mod tests {
         assert!(extended_ids.eq((0..64).chain([99])));
         entries.drain(..2);
         assert!(entries[70].try_extend(128) && !entries[71].try_extend(128));
+    }
+
+    #[test]
+    fn loans_are_limited_although_files_are_free() {
+        let table = Arc::new(ConnectionTable {
+            max_handshakes: 2,
+            ..ConnectionTable::new()
+        });
+        let loans = Vec::from_iter(std::iter::from_fn(|| table.try_lend_file()));
+        assert_eq!(loans.len(), 2 * LOANS_PER_HANDSHAKE);
     }
 
     #[test]

@@ -46,6 +46,8 @@ const MIN_SUCCESS_DIVISOR: usize = 100;
 /// The handshakes that may skip the queue at once. One that does not authenticate a node keeps its permit for
 /// `HANDSHAKE_TIMEOUT`, so false claims get about 1% of a core, and at worst send the nodes to the queue.
 const MAX_PRIORITY_HANDSHAKES: usize = 256;
+/// That of a bank has 1.5 KB. TLS allows 64 KiB, which a queued handshake keeps in memory.
+const MAX_LOAN_HELLO_BYTES: u64 = 4_096;
 
 pub(crate) type ClientHello = StartHandshake<MonitoredStream>;
 
@@ -163,7 +165,8 @@ impl Handshake {
             return;
         }
         // With the permit, a long queue would stop the accept loop, and nodes would wait in the kernel's queue.
-        let mut loan = self.scheduler.connections.try_lend_file();
+        let is_short = hello.io.activity.traffic.get_byte_counts().1 <= MAX_LOAN_HELLO_BYTES;
+        let mut loan = (self.scheduler.connections.try_lend_file()).filter(|_| is_short);
         let permit = loan.is_none().then_some(permit);
         let queue_runtime = self.scheduler.queue_runtime.clone();
         let turn = match unless_evicted(&mut loan, self.wait_for_turn(&hello)).await {

@@ -87,7 +87,7 @@ pub(crate) struct Activity {
     response_count: AtomicU64,
     responded_at: Mutex<Option<Instant>>,
     ping_requested: Notify,
-    traffic: Arc<Traffic>,
+    pub traffic: Arc<Traffic>,
     call_count: AtomicUsize,
     check_requested: Notify,
     is_retired: AtomicBool,
