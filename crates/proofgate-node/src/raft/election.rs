@@ -39,7 +39,7 @@ impl Replica {
         }
     }
 
-    /// Keeps the connections for votes open. In a burst, a new one would wait behind the handshakes of all banks.
+    /// Keeps the connections for votes open. On a saturated machine, a new one can take longer than the election.
     async fn connect_to_members(&self) -> Infallible {
         loop {
             for (_, owner) in self.get_membership().nodes() {
