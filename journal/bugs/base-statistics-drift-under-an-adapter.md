@@ -33,3 +33,9 @@ A bank that calls `merge_adapter` and `unmerge_adapter` between the two conversi
 **Cost:** a bank that trains its base's statistics and also merges or converts it must pass `is_new_base=False`.
 
 **Test:** `test_a_base_whose_parameters_and_statistics_have_changed_needs_a_decision`.
+
+## Merged adapters and restarts
+
+A model tester loaded each model into a module whose adapter was still merged. It ignored the new adapter, and `unmerge_adapter` then subtracted the wrong one. `load_into` now refuses that (`test_a_module_with_a_merged_adapter_is_refused`).
+
+**Open:** a process that starts from a checkpoint of its whole module takes the drifted statistics for those of the base; outputs differed by up to 0.71. The model has nothing of the base, so that module looks like one with another base. The same holds for another `lora_alpha`.

@@ -20,6 +20,6 @@ With inputs below 0.001, `inputs_scale` was published as 0 too, and the model pr
 
 **Rejected:** excluding the scales by default. They would stay 1, and the published model would silently clip every input above 448. Whoever serves a model with local scales must calibrate it.
 
-**Limit:** a list has no names, so it is not refused.
+A list has no names, and a model tester got a negative scale through one. There, three pairs of a scalar and a vector of one length are refused (`test_float8_scales_in_a_list_need_a_role`).
 
 **Tests:** `test_float8_scales_are_not_averaged` and `test_a_float8_layer_with_local_scales_trains_on_tiny_inputs` in `python/tests/test_keras.py`.

@@ -36,11 +36,14 @@ Unnamed like layers in a list have no such identity, so `write_initial_model` de
 
 **Rejected:** demanding names for all like layers, which refuses every subclassed model with two `Dense(64)`. And reordering instead of refusing: a list from `get_weights()` would still have the other order.
 
-**Limits:** a model file of release 0.4 has no labels, so only its names are checked. Two unnamed branches of a Functional model that read the same inputs are known by their position in the graph alone.
+**Limits:** a model file of release 0.4 has no labels, so only its names are checked. Two unnamed branches of a Functional model with the same inputs and activation are known by their position in the graph alone.
 
 **Cost:** under `tf_keras` 2.22, `load_into` of a layer with 1,600 named sublayers took 1.2 to 1.4 s in three runs.
 
 **Tests:** `test_unnamed_layers_in_a_list_are_refused` and `test_like_layers_match_by_their_attribute_or_their_inputs`.
+
+A model tester swapped two more pairs: stacks of one and of two equal layers, which had different lists of shapes and so no labels, and the operands of a gated unit. Siblings are now compared by their sets of shapes, and
+the label in a Functional model has the activation (`test_swapped_stacks_and_operands_are_refused`).
 
 ## In a Flower client
 

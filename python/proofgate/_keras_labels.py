@@ -2,7 +2,7 @@
 
 A *label* says which of its like siblings a layer or variable is. In a custom layer or model, that
 is its explicit name, or else the attribute that holds it. In a Functional model, it is its explicit
-name, or else the inputs on which it depends.
+name, or else the inputs on which it depends and its activation.
 """
 
 import re
@@ -100,7 +100,7 @@ def _label_siblings(layer: Any, children: list[Any]) -> dict[int, str]:
         paths, fallback = dict(found), _UNKNOWN_LABEL + "/"
     groups: dict[object, dict[str, list[int]]] = defaultdict(lambda: defaultdict(list))
     for child in children:
-        shapes = tuple(sorted(tuple(it.shape) for it in getattr(child, "weights", [child])))
+        shapes = frozenset(tuple(it.shape) for it in getattr(child, "weights", [child]))
         label = child.name if has_explicit_name(child) else paths.get(id(child), "")
         groups[shapes][label].append(id(child))
     return {
@@ -125,8 +125,8 @@ def _find_attributes(value: Any, path: str) -> Iterator[tuple[int, str]]:
 
 
 def _list_input_paths(model: Any) -> dict[int, str]:
-    """Map the id of each layer of a Functional model to the inputs on which it depends."""
-    inputs = {}
+    """Map the id of each layer of a Functional model to its inputs and its activation."""
+    inputs, activations = {}, {}
     for index, tensor in enumerate(model.inputs):
         layer = tensor._keras_history[0]
         is_named = has_explicit_name(layer) and not re.fullmatch(r"input_\d+", layer.name)
@@ -137,4 +137,9 @@ def _list_input_paths(model: Any) -> dict[int, str]:
             key = "operation" if hasattr(node, "operation") else "layer"
             own, *parents = (getattr(it, key) for it in (node, *node.parent_nodes))
             inputs.setdefault(id(own), set()).update(*(inputs.get(id(it), ()) for it in parents))
-    return {key: "+".join(sorted(names)) for key, names in inputs.items()}
+            # The order of the operands decides which of two layers on one input comes first.
+            if name := getattr(getattr(own, "activation", None), "__name__", None):
+                activations[id(own)] = f" with {name}"
+    return {
+        key: "+".join(sorted(names)) + activations.get(key, "") for key, names in inputs.items()
+    }

@@ -49,6 +49,19 @@ def find_variances(arrays: Sequence[NDArray[Any]], is_excluded: Callable[[int], 
     return indices
 
 
+def check_float8_scales(arrays: Sequence[NDArray[Any]], is_declared: Callable[[int], bool]) -> None:
+    """Fail for the three pairs of a scale and its history that a float8 layer of Keras lists."""
+    shapes = [array.shape for array in arrays]
+    for start, history_shape in enumerate(shapes[1:]):
+        is_match = len(history_shape) == 1 and shapes[start : start + 6] == [(), history_shape] * 3
+        if is_match and not all(map(is_declared, range(start, start + 6))):
+            raise InvalidTensorError(
+                f"arrays {start} to {start + 5} of the list can be the scales of a float8 layer and"
+                ' their histories, which averaging can make 0; declare them "local" or "frozen" in'
+                " roles, or pass the Keras model instead of the list"
+            )
+
+
 def _is_counter(arrays: Sequence[NDArray[Any]], index: int) -> bool:
     """Return whether `index` holds an integer, as PyTorch lists one after each variance."""
     return index < len(arrays) and arrays[index].dtype.kind == "i" and arrays[index].size == 1

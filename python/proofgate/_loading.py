@@ -143,6 +143,11 @@ def load_model(
     ]
     matcher.check_private_ties(source, loaded | private, skipped_tables)
     if own_source.has_adapter:
+        if any(getattr(layer, "merged_adapters", None) for layer in module.modules()):
+            raise InvalidTensorError(
+                "the module has merged an adapter into its base, so it would ignore the loaded one;"
+                " call unmerge_adapter() before load_into"
+            )
         base_names = module_only - own_source.adapter_aliases.keys()
         base_names = {name for name in base_names if not matches_pattern(name, skip)}
         reset_base_statistics(module, own_source, base_names, keep_statistics, is_new_base)

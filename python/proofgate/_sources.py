@@ -199,6 +199,11 @@ def _read_torch_module(module: Any) -> Source:
                 source.kinds[name] = "dense"
             elif not class_names.isdisjoint({"Embedding", "EmbeddingBag"}):
                 source.kinds[name] = "table"
+    # An exported module has no classes, but its graph shows what it looks up.
+    for node in module.graph.nodes if isinstance(module, torch.fx.GraphModule) else ():
+        if node.op == "call_function" and "embedding" in str(node.target):
+            attributes = (it.target for it in node.all_input_nodes if it.op == "get_attr")
+            source.kinds |= dict.fromkeys(map(str, attributes), "table")
     for name, tensor in source.tensors.items():
         is_plain = isinstance(tensor, torch.Tensor | np.ndarray)
         if not is_plain or name in source.quantized_names or torch.nn.parameter.is_lazy(tensor):

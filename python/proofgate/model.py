@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from proofgate import _native
 from proofgate._kept import Origin
 from proofgate._keras_labels import check_labels_known
-from proofgate._lists import find_variances
+from proofgate._lists import check_float8_scales, find_variances
 from proofgate._loading import Load, list_bank_loads, load_model
 from proofgate._matching import Matcher
 from proofgate._names import list_patterns, matches_pattern
@@ -180,9 +180,12 @@ def write_initial_model(
     statistics = source.moment_names
     if list(source.tensors) == list_positions(len(tensors)):
         arrays = [decode_tensor(*tensor) for tensor in tensors]
-        indices = find_variances(
-            arrays, lambda index: matches_pattern(str(index), [*patterns, *roles])
-        )
+
+        def is_declared(index: int) -> bool:
+            return matches_pattern(str(index), [*patterns, *roles])
+
+        check_float8_scales(arrays, is_declared)
+        indices = find_variances(arrays, is_declared)
         statistics = [(str(index - 1), str(index)) for index in indices if str(index) not in ties]
     native = _native.Model(
         tensors,

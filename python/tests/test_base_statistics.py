@@ -145,3 +145,9 @@ def test_statistics_in_modules_to_save_are_submitted(tmp_path, caplog):
     statistics = [tensor for tensor in tensors if model.get_role(tensor[0]) == "statistic"]
     assert [tensor[3] != model[tensor[0]].tobytes() for tensor in statistics] == [True] * 2
     assert not caplog.messages
+
+
+def test_a_module_with_a_merged_adapter_is_refused(model):
+    (network := create_network()).merge_adapter()
+    with pytest.raises(proofgate.InvalidTensorError, match="unmerge_adapter"):
+        model.load_into(network)

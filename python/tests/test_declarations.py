@@ -5,6 +5,7 @@ from functools import partial
 
 import keras
 import numpy as np
+import peft
 import proofgate
 import pytest
 import safetensors.torch
@@ -39,10 +40,26 @@ def create_wrapped_network():
     return keras.Sequential([keras.Input((1,), dtype="int32"), layer])
 
 
+class Lookup(nn.Module):
+    def __init__(self):
+        super().__init__()
+        self.customers, self.head = nn.Embedding(6, 2), nn.Linear(2, 1)
+
+    def forward(self, ids):
+        return self.head(self.customers(ids))
+
+
+def create_trainable_tokens():
+    config = peft.LoraConfig(target_modules=["head"], trainable_token_indices={"customers": [1]})
+    return peft.get_peft_model_state_dict(peft.get_peft_model(Lookup(), config))
+
+
 @pytest.mark.parametrize(
     "create",
     [
         create_network,
+        create_trainable_tokens,
+        lambda: torch.export.export(Lookup(), (torch.tensor([1]),)).module(),
         partial(create_network, table_class=nn.EmbeddingBag),
         lambda: torch.jit.script(nn.Sequential(nn.Embedding(6, 2))),
         lambda: nn.ModuleDict({"card_emb": nn.Embedding(6, 2)}).state_dict(),

@@ -246,6 +246,34 @@ def test_like_layers_match_by_their_attribute_or_their_inputs(write_model, is_fu
     assert len(bank.submissions) == 1
 
 
+def create_stacks(order):
+    layer = Attributes([], True)
+    for key, depth in [("payer", 1), ("payee", 2)][::order]:
+        setattr(layer, key, keras.Sequential([keras.layers.Dense(4) for _ in range(depth)]))
+    return create_model(layer)
+
+
+def create_gated_unit(order):
+    rows = keras.Input((4,))
+    first, second = [keras.layers.Dense(4, it)(rows) for it in ("sigmoid", None)][::order]
+    return keras.Model(rows, first * second)
+
+
+@pytest.mark.filterwarnings("ignore:.*build")
+@pytest.mark.parametrize("create", [create_stacks, create_gated_unit])
+def test_swapped_stacks_and_operands_are_refused(write_model, create):
+    (model := write_model(create(1))).load_into(create(1))
+    with pytest.raises(proofgate.InvalidTensorError, match="is at the position of"):
+        model.load_into(create(-1))
+
+
+def test_float8_scales_in_a_list_need_a_role(write_model):
+    (network := create_model(keras.layers.Dense(4))).quantize("float8")
+    with pytest.raises(proofgate.InvalidTensorError, match="arrays 2 to 7 .* float8"):
+        write_model(network.get_weights())
+    write_model(network.get_weights(), roles=dict.fromkeys([*"234567", "1?"], "local"))
+
+
 def test_like_layers_may_have_a_name_on_one_side_only(write_model):
     def create_network(name):
         rows = keras.Input((4,))

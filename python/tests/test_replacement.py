@@ -65,7 +65,7 @@ def test_excluded_statistics_are_loaded_again_when_they_change(tmp_path, receive
             return [*parameters[:2], np.full(2, 7, "f4"), *parameters[3:]], 1, {}
 
     class ReplacingBank(ScriptedBank):
-        def iterate_rounds(self, round_count=None):
+        def iterate_rounds(self, round_count=None, task=None):
             for self.number, self.model in enumerate(models, 1):
                 yield self
 

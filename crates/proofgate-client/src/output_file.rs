@@ -22,7 +22,7 @@ pub fn write_output_file(path: &Path, contents: &[u8]) -> io::Result<()> {
         Some(file) if file.len() == 0 => return fs::write(path, contents),
         Some(_) => {
             return Err(io::Error::other(
-                "this process has it open for writing, so replacing it would leave that descriptor stale, and overwriting it would change its mappings; close it first, or write through the open file",
+                "this process has it open for writing, so replacing it would leave that descriptor stale, and overwriting it would change its mappings; close it first, or empty the open file and write through it",
             ));
         }
         None => {}

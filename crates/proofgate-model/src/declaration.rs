@@ -168,5 +168,6 @@ fn has_table_name(tensor: &TensorView) -> bool {
     tensor.shape.len() == 2
         && split_name(&name).1 != "kernel"
         && !components.any(|component| TEXT_TABLE_NAMES.contains(&component))
-        && name.split(['.', '/', '_']).any(is_table_word)
+        // PEFT keeps the trained rows of a table in a matrix of their own.
+        && (name.split(['.', '/', '_']).any(is_table_word) || name.contains("trainable_tokens_delta"))
 }

@@ -16,7 +16,7 @@ use proofgate_proto::load_consortium;
 use crate::{
     archive::{self, read_archived_bundle},
     client_options::ClientOptions,
-    export::verify_export,
+    export::{Scope, verify_export},
     files::{read_bytes, write_file},
     output::{print_json, print_line},
     report::format_report,
@@ -182,8 +182,13 @@ impl AuditCommand {
                 directory,
                 consortium,
                 allow_unsigned,
-            } => verify_export(&load_consortium(&consortium)?, &directory, allow_unsigned)
-                .with_context(|| format!("the export in {} is invalid", directory.display())),
+            } => verify_export(
+                &load_consortium(&consortium)?,
+                &directory,
+                Scope::Whole,
+                allow_unsigned,
+            )
+            .with_context(|| format!("the export in {} is invalid", directory.display())),
             Self::VerifyArchive(options) => options.run().await,
             Self::Salvage(options) => options.run().await,
         }

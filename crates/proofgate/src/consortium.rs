@@ -104,7 +104,9 @@ impl FoundingOptions {
             "name the site of each founding operator with --admin OPERATOR=SITE; with --approval-threshold 1, one key can order anything alone",
         )?;
         if let Some(operator) = unassigned {
-            anyhow::bail!("{operator} has no site; add --admin {operator}=SITE");
+            anyhow::bail!(
+                "{operator} has no site; add --admin {operator}=SITE if it is a founding admin, and otherwise leave it out, and add it later"
+            );
         }
         Ok(toml::to_string(&consortium)?)
     }

@@ -15,5 +15,5 @@ pub use cluster::export_cluster;
 pub use layout::ExportDirectory;
 pub use read::{RestorePoint, find_exported_model, read_exported_model, read_restore_point};
 pub use source::{ClusterSource, Source};
-pub use verify::{verify_export, verify_stored_bundle};
+pub use verify::{Scope, verify_export, verify_exporter, verify_stored_bundle};
 pub use writer::{ExportWriter, report_omissions};

@@ -28,6 +28,7 @@ fn matrix_with_the_name_of_a_table_needs_a_role() {
         ("embeddings.card.weight", true),
         ("params.Embed_0.embedding", true),
         ("customerEmbedding.weight", true),
+        ("users.token_adapter.trainable_tokens_delta", true),
         ("model.embed_tokens.weight", false),
         ("embed/kernel", false),
         ("members.weight", false),

@@ -86,7 +86,7 @@ pub fn find_exported_model(path: &Path, state: ModelState) -> anyhow::Result<[By
 }
 
 /// Reads the model after `round`, or else the one that the next round would have trained, and what
-/// operators had ordered. It checks the model against the index or its order, and no signature.
+/// operators had ordered. It checks the model against the index or its order. The caller checks the signatures.
 pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<RestorePoint> {
     let directory = ExportDirectory(path);
     let index = directory.read_index()?;

@@ -1,12 +1,16 @@
 //! Verifies an export offline.
 
-use std::{collections::BTreeSet, path::Path, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use anyhow::{Context, ensure};
 use proofgate_client::audit::{self, AuditBundle, AuditError};
 use proofgate_core::{
     BlobRef, Certificate, CommitteeChain, Consortium, CoordinatorId, Digest, Endorsed, ModelState,
-    OperatorRole, Principal, Role, RoundSettings,
+    NamedTask, OperatorRole, Principal, Role, RoundSettings, Signed,
     state::{ClusterState, OperatorChain, OrderedState, Roster, find_due_replacement},
 };
 use proofgate_proto::read_toml;
@@ -17,10 +21,19 @@ use super::{
 };
 use crate::{output::print_line, sizes_file::format_sizes};
 
-/// Checks every file of the export at `path` and of its further tasks, and prints what was verified and what is missing.
+/// The files of an export that are verified.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Scope {
+    Whole,
+    /// The statements, the settings and the roster. A restore checks its own models, and other damage must not stop it.
+    Restore,
+}
+
+/// Checks the files in `scope` of the export at `path` and of its further tasks, and prints what was verified and what is missing.
 pub fn verify_export(
     consortium: &Consortium,
     path: &Path,
+    scope: Scope,
     allows_unsigned: bool,
 ) -> anyhow::Result<()> {
     let directory = ExportDirectory(path);
@@ -62,35 +75,88 @@ pub fn verify_export(
             index.certificates.len()
         )],
     };
-    verifier.verify_models()?;
-    verifier.verify_ordered_model()?;
-    verifier.verify_promotions()?;
-    verifier.verify_bundles()?;
+    if scope == Scope::Whole {
+        verifier.verify_models()?;
+        verifier.verify_ordered_model()?;
+        verifier.verify_promotions()?;
+        verifier.verify_bundles()?;
+    }
     match &ordered {
         Some(ordered) => verifier.verify_administration(&committees, ordered)?,
         None => verifier.lines.push(
             "not checked: the settings and the roster (the export has no signed order)".into(),
         ),
     }
-    verifier.verify_manifest(ordered.as_ref())?;
+    verifier.verify_manifest(ordered.as_ref(), scope)?;
     let missing = chain.describe_missing_tasks(&index.tasks);
     (verifier.lines).extend(missing.map(|missing| format!("not included: {missing}")));
     let prefix = chain
         .find_task()
         .map_or(String::new(), |it| format!("task {}: ", it.name));
-    (verifier.lines.iter()).try_for_each(|line| print_line(format_args!("{prefix}{line}")))?;
+    (verifier.lines.iter().filter(|_| scope == Scope::Whole))
+        .try_for_each(|line| print_line(format_args!("{prefix}{line}")))?;
     index.tasks.iter().try_for_each(|task| {
-        let path = get_task_path(path, task)?;
-        let found = ExportDirectory(&path).read_index()?.cluster_id;
-        ensure!(
-            found == task.id.to_cluster_id(),
-            "{} is not an export of the task {}",
-            path.display(),
-            task.name
-        );
-        verify_export(&consortium.to_task(task.id), &path, allows_unsigned)
+        let path = find_task_export(path, task)?;
+        verify_export(&consortium.to_task(task.id), &path, scope, allows_unsigned)
             .with_context(|| format!("in the task {}", task.name))
     })
+}
+
+/// Checks that the files which a restore reads are as an admin of `ordered` has exported them. That needs no
+/// `consortium.toml` of the exported cluster, since the exporter has verified them.
+pub fn verify_exporter(path: &Path, ordered: &OrderedState) -> anyhow::Result<()> {
+    let directory = ExportDirectory(path);
+    let index = directory.read_index()?;
+    let signed = (index.manifest.as_ref().filter(|it| is_signed(it, ordered, OperatorRole::Admin))).context(
+        "no admin of this cluster has signed it; verify it with --old-consortium FILE, the consortium.toml of the exported cluster",
+    )?;
+    check_manifest(directory, &index, signed, Scope::Restore)?;
+    index.tasks.iter().try_for_each(|task| {
+        verify_exporter(&find_task_export(path, task)?, ordered)
+            .with_context(|| format!("in the task {}", task.name))
+    })
+}
+
+fn find_task_export(path: &Path, task: &NamedTask) -> anyhow::Result<PathBuf> {
+    let path = get_task_path(path, task)?;
+    let found = ExportDirectory(&path).read_index()?.cluster_id;
+    ensure!(
+        found == task.id.to_cluster_id(),
+        "{} is not an export of the task {}",
+        path.display(),
+        task.name
+    );
+    Ok(path)
+}
+
+fn is_signed(signed: &Signed<Manifest>, ordered: &OrderedState, role: OperatorRole) -> bool {
+    let role = (ordered.get_authority()).check_role(signed.signer, role);
+    ordered.chain.verify(signed).is_ok() && role.is_ok()
+}
+
+/// Compares `index`, and each file in `scope`, with their hashes in `signed`.
+fn check_manifest(
+    directory: ExportDirectory,
+    index: &Index,
+    signed: &Signed<Manifest>,
+    scope: Scope,
+) -> anyhow::Result<()> {
+    let (signer, manifest) = (signed.signer, &signed.statement);
+    ensure!(
+        manifest.index == index.compute_digest(),
+        "{INDEX_FILE} is not as {signer} has signed it"
+    );
+    let is_checked = |name: &str| {
+        scope == Scope::Whole || [ORDERS_FILE, SETTINGS_FILE, ROSTER_FILE].contains(&name)
+    };
+    for (name, &expected) in manifest.files.iter().filter(|(name, _)| is_checked(name)) {
+        ensure!(
+            Digest::compute(&directory.read_file(name)?) == expected,
+            "{} is not as {signer} has exported it",
+            directory.get_path(name).display()
+        );
+    }
+    Ok(())
 }
 
 /// Verifies the orders. Returns `None` for an export of a release before 0.3, or of a cluster of version 1.
@@ -393,7 +459,11 @@ impl Verifier<'_> {
         Ok(())
     }
 
-    fn verify_manifest(&mut self, ordered: Option<&OrderedState>) -> anyhow::Result<()> {
+    fn verify_manifest(
+        &mut self,
+        ordered: Option<&OrderedState>,
+        scope: Scope,
+    ) -> anyhow::Result<()> {
         let Some(signed) = &self.index.manifest else {
             self.lines.push(format!(
                 "not checked: {OPERATIONS_FILE}, and that no file is older than the others (no operator has signed this export)"
@@ -401,24 +471,11 @@ impl Verifier<'_> {
             return Ok(());
         };
         let (signer, manifest) = (signed.signer, &signed.statement);
-        let is_signed = ordered.is_some_and(|ordered| {
-            ordered.chain.verify(signed).is_ok()
-                && (ordered
-                    .get_authority()
-                    .check_role(signer, OperatorRole::Auditor))
-                .is_ok()
-        });
         ensure!(
-            is_signed && manifest.index == self.index.compute_digest(),
+            ordered.is_some_and(|ordered| is_signed(signed, ordered, OperatorRole::Auditor)),
             "{INDEX_FILE} is not as {signer} has signed it"
         );
-        for (name, &expected) in &manifest.files {
-            ensure!(
-                Digest::compute(&self.directory.read_file(name)?) == expected,
-                "{} is not as {signer} has exported it",
-                self.directory.get_path(name).display()
-            );
-        }
+        check_manifest(self.directory, self.index, signed, scope)?;
         (self.lines).push(format!(
             "verified: every file is as {signer} has exported it"
         ));

@@ -16,7 +16,7 @@ use proofgate_core::{
 
 use super::{
     EvictionFlags, OrderCommand, configure::describe_differences, listings::format_unix_time,
-    model_sources::ModelSources, models,
+    model_sources::ModelSources, models, restore,
 };
 use crate::{
     attachments::print_change,
@@ -46,6 +46,9 @@ pub struct ApproveOptions {
     /// Sign without asking
     #[arg(long)]
     yes: bool,
+    /// Sign a restore although its model, settings or banks are not the latest ones of --export
+    #[arg(long, requires = "export")]
+    accept_differences: bool,
     /// Only add the signature to the file, and open no connection
     #[arg(long, requires = "approved_order_count")]
     offline: bool,
@@ -106,7 +109,7 @@ impl ApproveOptions {
             print_proposal(&proposal, None)?;
             check_approved_count(&proposal, approved_count)?;
             list_own_promotions(&proposal)?;
-            self.confirm_approval()?;
+            self.confirm_approval(&proposal)?;
             operator.sign_proposal(&mut proposal)?;
             write_proposal(&target.proposal, &proposal)?;
             return print_line(format_args!(
@@ -137,7 +140,7 @@ impl ApproveOptions {
                 OperationError::UncertifiedModel(round)
             );
         }
-        self.confirm_approval()?;
+        self.confirm_approval(&proposal)?;
         operator.sign_proposal(&mut proposal)?;
         match parse_id(&target.proposal) {
             Some(_) => operator.publish_proposal(&proposal).await?,
@@ -155,7 +158,21 @@ impl ApproveOptions {
         }
     }
 
-    fn confirm_approval(&self) -> anyhow::Result<()> {
+    fn confirm_approval(&self, proposal: &SignedProposal) -> anyhow::Result<()> {
+        if let Some(path) = self
+            .target
+            .export
+            .as_ref()
+            .filter(|_| !self.accept_differences)
+        {
+            let differences = restore::list_differences(path, &proposal.operations)?;
+            ensure!(
+                differences.is_empty(),
+                "nothing is signed, since the proposal differs from {}; have it withdrawn and repeated, or pass --accept-differences:\n- {}",
+                path.display(),
+                differences.join("\n- ")
+            );
+        }
         if self.yes {
             return Ok(());
         }

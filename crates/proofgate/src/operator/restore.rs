@@ -2,14 +2,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    path::PathBuf,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, ensure};
 use clap::Args;
 use proofgate_client::{Error, Operator};
 use proofgate_core::{
-    BankId, BankSizes, OperatorRole, Principal, PublicKey, Role,
+    BankId, BankSizes, BlobRef, OperatorRole, Principal, PublicKey, Role,
     state::{Operation, OperatorChain, OrderedState},
 };
 use proofgate_model::{Model, OptimizerState};
@@ -21,14 +21,20 @@ use super::{
 };
 use crate::{
     client_options::ClientOptions,
-    export::{RestorePoint, read_restore_point},
+    export::{RestorePoint, Scope, read_restore_point, verify_export, verify_exporter},
     output::print_line,
 };
 
 #[derive(Args)]
 pub struct RestoreOptions {
-    /// A directory from `operator export` or `archive export` that has passed `audit verify-export`, or one in its tasks/
+    /// A directory from `operator export` or `audit salvage`, or one in its tasks/
     export: PathBuf,
+    /// Verify the export against this consortium.toml of its cluster. It is needed unless an admin of this cluster has signed the export
+    #[arg(long, value_name = "FILE")]
+    old_consortium: Option<PathBuf>,
+    /// Accept an export without an operator's signature, which may lack rounds and orders
+    #[arg(long, requires = "old_consortium")]
+    allow_unsigned: bool,
     /// Enroll the banks with these certificates, or a directory of them; repeatable [default: the export's banks, with their keys]
     #[arg(long = "banks", value_name = "PATH")]
     certificates: Vec<PathBuf>,
@@ -63,7 +69,17 @@ impl RestoreOptions {
         operator: &Operator,
         client: &ClientOptions,
     ) -> anyhow::Result<(Plan, String)> {
-        let mut point = read_restore_point(&self.export, self.round)
+        let ordered = operator.get_ordered_state().await?;
+        let verified = match &self.old_consortium {
+            Some(path) => verify_export(
+                &load_consortium(path)?,
+                &self.export,
+                Scope::Restore,
+                self.allow_unsigned,
+            ),
+            None => verify_exporter(&self.export, &ordered),
+        };
+        let mut point = (verified.and_then(|()| read_restore_point(&self.export, self.round)))
             .with_context(|| format!("cannot restore from {}", self.export.display()))?;
         for point in [&point].into_iter().chain(&point.tasks) {
             let task = point.chain.find_task();
@@ -84,7 +100,6 @@ impl RestoreOptions {
             files: point.files.clone(),
             export: Some(self.export.clone()),
         };
-        let ordered = operator.get_ordered_state().await?;
         let mut operations = Vec::new();
         let (banks, tasks) = if point.chain.find_task().is_some() {
             ensure!(
@@ -259,6 +274,52 @@ impl RestoreOptions {
         }
         Ok(banks)
     }
+}
+
+/// Lists where `operations`, if they are a restore, differ from the export at `path`. A further revocation is no difference.
+pub(super) fn list_differences(
+    path: &Path,
+    operations: &[Operation],
+) -> anyhow::Result<Vec<String>> {
+    let steps = Vec::from_iter(operations.iter().map(|operation| match operation {
+        Operation::ForTask(scoped) => (Some(&scoped.task.name), &scoped.operation),
+        operation => (None, operation),
+    }));
+    if !steps
+        .iter()
+        .any(|it| matches!(it.1, Operation::LoadModel { .. }))
+    {
+        return Ok(Vec::new());
+    }
+    let (root, mut differences) = (read_restore_point(path, None)?, Vec::new());
+    for (number, (task, operation)) in (1..).zip(steps) {
+        let mut points = [&root].into_iter().chain(&root.tasks);
+        let point = points.find(|it| it.chain.find_task().map(|it| &it.name) == task);
+        let found = match (point, operation) {
+            (None, _) => vec!["the export lacks its task".into()],
+            (Some(point), Operation::LoadModel { state, .. }) => {
+                let latest = (point.files.as_ref())
+                    .map(|files| files.each_ref().map(|it| BlobRef::compute(it)));
+                let is_other = latest != Some(state.list_blobs());
+                Vec::from_iter(
+                    is_other.then(|| format!("the export ends with {}", point.description)),
+                )
+            }
+            (Some(point), Operation::Configure(settings)) => {
+                describe_differences(&point.settings, settings)?
+            }
+            (Some(point), Operation::Enroll(banks)) => {
+                let is_unknown = |&&(bank, key): &&_| point.roster.find_bank(bank, key).is_none();
+                let describe = |(bank, _): &(BankId, _)| {
+                    format!("in the export, bank {bank} is revoked, or lacks this key")
+                };
+                banks.iter().filter(is_unknown).map(describe).collect()
+            }
+            _ => Vec::new(),
+        };
+        differences.extend(found.iter().map(|it| format!("step {number}: {it}")));
+    }
+    Ok(differences)
 }
 
 /// Repeats the revocations of `point`, since their certificates stay valid under the same authority. Only a

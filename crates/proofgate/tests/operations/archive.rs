@@ -121,7 +121,11 @@ async fn archive_and_restore(cluster: TestCluster, auditor: &Shell) {
     }
     restored.wait_for_leader().await.unwrap();
     let export = auditor.directory.join("export");
-    let output = restored.run_operator(&format!("restore '{}' --revoke bank-3", export.display()));
+    let output = restored.run_operator(&format!(
+        "restore '{}' --revoke bank-3 {}",
+        export.display(),
+        cluster.format_old_consortium()
+    ));
     for expected in [&hashes[0], &hashes[3], "revoke 3 keys", "enroll 2 banks"] {
         assert_contains(&output, expected);
     }

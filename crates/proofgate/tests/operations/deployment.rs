@@ -270,9 +270,39 @@ impl Deployment {
         self.issue_certificates(names);
         let monitor_addresses = self.assemble_consortium();
         self.start_nodes(monitor_addresses).await;
-        let export = (self.get_machine("operator-1")).read_json("cat export/certificates.json");
+        let [operator, approver] = ["operator-1", "operator-3"].map(|name| self.get_machine(name));
+        for (edit, expected) in [
+            (
+                "echo >> roster.json",
+                "roster.json is not as operator-1 has exported it",
+            ),
+            (
+                r#"sed -i 's/"manifest"/"removed"/' certificates.json"#,
+                "--old-consortium",
+            ),
+        ] {
+            let copy = format!("rm -rf edited; cp -r export edited; (cd edited; {edit})");
+            operator.expect_error(
+                &format!("{copy}; proofgate operator propose restore edited"),
+                expected,
+            );
+        }
+        operator.run_script(
+            "proofgate identity request bank-9 --identity other > bank-9.csr
+            proofgate ca sign --authority ../authority/authority --role bank --output . bank-9.csr
+            proofgate operator propose restore export --round 0 --banks bank-9.crt --banks ../bank-1/identity/identity.crt --output stale",
+        );
+        let approve =
+            "proofgate operator approve ../operator-1/stale --export ../operator-1/export --yes";
+        for expected in [
+            "the export ends with round 1",
+            "bank 9 is revoked, or lacks this key",
+        ] {
+            approver.expect_error(approve, expected);
+        }
+        let export = operator.read_json("cat export/certificates.json");
         let model = &export["certificates"][0]["statement"]["state"]["model"];
-        self.get_machine("operator-3").run_script("rm -rf export");
+        approver.run_script("rm -rf export");
         assert_contains(
             &self.approve_block("restore", "approve-restore", "export"),
             model["hash"].as_str().unwrap(),

@@ -102,8 +102,9 @@ pub async fn restore_export(
     let export = lost.operator_shell.directory.join("export");
     let banks = (1..=5).map(|id| format!("--banks ../banks/{id}/identity/identity.crt"));
     let command = format!(
-        "restore '{}' {}",
+        "restore '{}' {} {}",
         export.display(),
+        lost.format_old_consortium(),
         Vec::from_iter(banks).join(" ")
     );
     // A restore can be repeated.

@@ -250,9 +250,10 @@ async fn restore_loads_a_model_that_awaits_the_end_of_a_round() {
     let certificate_path = (new_cluster.get_bank_shell(1).directory).join("identity/identity.crt");
     let format_restore = |export_name: &str| {
         format!(
-            "restore '{}' --banks '{}'",
+            "restore '{}' --banks '{}' {}",
             shell.directory.join(export_name).display(),
-            certificate_path.display()
+            certificate_path.display(),
+            cluster.format_old_consortium()
         )
     };
     let script = format!("! proofgate operator {} 2>&1", format_restore("damaged"));

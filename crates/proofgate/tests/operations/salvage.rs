@@ -209,9 +209,10 @@ async fn lost_log_records_are_reported_and_stop_a_restore() {
 
     let restored = TestCluster::start_minimal(create_retaining_settings(12)).await;
     let restore = format!(
-        "proofgate operator restore '{}' --banks '{}/identity/identity.crt'",
+        "proofgate operator restore '{}' --banks '{}/identity/identity.crt' {}",
         shell.directory.join("incomplete").display(),
-        restored.get_bank_shell(1).directory.display()
+        restored.get_bank_shell(1).directory.display(),
+        cluster.format_old_consortium()
     );
     let shell = &restored.operator_shell;
     shell.expect_error(&restore, "pass --accept-gaps");

@@ -287,8 +287,9 @@ async fn export_archive_and_salvage_each_restore_every_task() {
     shell.run_script("mv salvaged export");
     let restored = restore_export(&cluster, hash).await;
     let partial = format!(
-        "proofgate operator restore '{}/export'",
-        auditor.directory.display()
+        "proofgate operator restore '{}/export' {}",
+        auditor.directory.display(),
+        cluster.format_old_consortium()
     );
     (restored.operator_shell).expect_error(&partial, "It lacks the further tasks");
     assert_contains(&restored.run_operator("task list"), "card: finished");

@@ -263,6 +263,12 @@ impl TestCluster {
         self.get_clock().release_time();
     }
 
+    /// Returns the option with which another cluster verifies an export of this one.
+    pub fn format_old_consortium(&self) -> String {
+        let path = self.get_directory().get_consortium_path();
+        format!("--old-consortium '{}'", path.display())
+    }
+
     pub fn get_clock(&self) -> RoundClock {
         RoundClock(self.get_directory().get_path().join("tick"))
     }
