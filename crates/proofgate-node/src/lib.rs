@@ -24,7 +24,6 @@ pub mod rpc;
 mod scheduling_probe;
 mod stage;
 mod sums;
-mod time_slices;
 mod verifier;
 mod view;
 
@@ -35,7 +34,6 @@ pub use coordinator::{
 pub use ingest::run_ingest;
 pub use monitor::serve_metrics;
 pub use raft::has_had_log;
-pub use time_slices::request_short_time_slices;
 pub use verifier::{run_fallback_verifier, run_verifier};
 
 /// The messages of `proto/`.

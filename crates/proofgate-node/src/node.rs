@@ -22,7 +22,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::{NodeConfig, monitor::Monitor, time_slices::run_cpu_bound};
+use crate::{NodeConfig, monitor::Monitor};
 
 /// Hashing this much takes about 50 µs.
 const MAX_INLINE_WORK_BYTES: usize = 128 << 10;
@@ -238,7 +238,7 @@ pub(crate) async fn run_computation<T: Send + 'static>(
     if byte_count <= MAX_INLINE_WORK_BYTES {
         work()
     } else {
-        run_cpu_bound(work).await
+        run_blocking(work).await
     }
 }
 

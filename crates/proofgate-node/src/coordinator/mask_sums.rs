@@ -20,10 +20,9 @@ use tokio::{
 use super::signing::LocalSigner;
 use crate::{
     failpoint,
-    node::{Node, to_retry},
+    node::{Node, run_blocking, to_retry},
     raft::AppliedState,
     rpc::{EncryptMaskSum, ReleaseMaskSum},
-    time_slices::run_cpu_bound,
 };
 
 /// While a round is open, acceptances are added this often. Each batch is one pass over the sums.
@@ -140,8 +139,7 @@ impl MaskSums {
         let sums = timeout(CALL_TIMEOUT, self.wait_for_sums(seal.round, has_caught_up)).await;
         let sums = (sums.ok().filter(|sums| sums.to_seal() == seal))
             .ok_or_else(|| to_retry("this coordinator has no sums of that set"))?;
-        let ciphertext =
-            run_cpu_bound(move || sums.encrypt_release(&subsets, shard as usize)).await;
+        let ciphertext = run_blocking(move || sums.encrypt_release(&subsets, shard as usize)).await;
         let ciphertext =
             ciphertext.ok_or_else(|| to_retry(format!("{MISSING_KEY}, or shard {shard}")))?;
         Ok(failpoint::flip_bit("wrong_release", ciphertext).into())
@@ -216,7 +214,7 @@ impl MaskSums {
         }
         // The audit needs the generators, which are slow to derive at 2,000,000 coordinates.
         let parameters = keys.get_context().parameters;
-        run_cpu_bound(move || prepare_verifier(&parameters)).await;
+        run_blocking(move || prepare_verifier(&parameters)).await;
         let mut sums = Arc::new(RunningSums::new(keys));
         loop {
             let summed_count = sums.to_seal().head.participant_count;
@@ -261,7 +259,7 @@ impl MaskSums {
                     };
                     _ = timeout(UNSHARING_TIMEOUT, wait_until_unshared).await;
                     let add = move || Arc::unwrap_or_clone(sums).add_participants(additions);
-                    sums = Arc::new(run_cpu_bound(add).await?);
+                    sums = Arc::new(run_blocking(add).await?);
                 }
                 Err(_) => sleep(RETRY_DELAY).await,
             }

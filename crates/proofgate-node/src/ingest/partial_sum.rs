@@ -11,9 +11,8 @@ use tokio::sync::Semaphore;
 use super::Ingest;
 use crate::{
     failpoint,
-    node::to_retry,
+    node::{run_blocking, to_retry},
     sums::{LocalHolder, Reducer, SourcedSums, SumRange, TiledSum, check_blocks},
-    time_slices::run_cpu_bound,
 };
 
 struct ShareAdder {
@@ -64,7 +63,7 @@ impl ShareAdder {
             },
         };
         let permit = self.threads.clone().acquire_owned().await;
-        let (sum, missing) = run_cpu_bound(move || {
+        let (sum, missing) = run_blocking(move || {
             let (_permit, mut sum) = (permit, TiledSum::new(parameters, blocks));
             if let Some(encoded) = sourced_sum {
                 sum.add_encoded(&encoded);

@@ -19,8 +19,7 @@ use super::{
 use crate::{
     batcher::Batcher,
     leader_connection::{CurrentRound, LeaderConnection},
-    node::Node,
-    time_slices::run_cpu_bound,
+    node::{Node, run_blocking},
 };
 
 /// The number of requests in one batch. Each is a lease, or what a holder has handed over at once.
@@ -131,7 +130,7 @@ async fn verify_batch(
     let check = async {
         match child {
             Some(child) => child.check_proofs(batch).await,
-            None => run_cpu_bound(move || batch.check_proofs()).await,
+            None => run_blocking(move || batch.check_proofs()).await,
         }
     };
     let results = tokio::select! {
