@@ -337,10 +337,29 @@ impl Driver {
         if is_interrupted {
             return self.freeze_signers();
         }
+        self.check_task_majorities()?;
         let models = self.state.list_tasks().filter_map(|task| task.model);
         let model_length = models.map(|(state, _)| state.model.length).sum();
         let end_time = now + compute_finish_timeout(model_length);
         Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(0)))
+    }
+
+    /// Fails, while the cluster still runs, if the remaining members could not settle a task.
+    fn check_task_majorities(&self) -> Result<(), EvictionError> {
+        let lacks_majority = |task: &&ClusterState| {
+            let committee = task.committees.get_latest();
+            let remaining =
+                (self.list_remaining()).filter(|it| committee.find_member(it.id).is_some());
+            remaining.count() < committee.get_majority()
+        };
+        let lagging = self.state.tasks.values().find(lacks_majority);
+        match lagging.filter(|_| !self.options.accepts_lost_rounds) {
+            Some(task) => Err(EvictionError::Task(
+                task.get_task_name().into(),
+                EvictionError::LaggingTask.into(),
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Fails if a majority may have confirmed an order that no response holds, unless the operator accepts that.

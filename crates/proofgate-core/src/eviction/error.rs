@@ -76,6 +76,10 @@ pub enum EvictionError {
         "task {0}: {1}. To evict all the same, pass --accept-lost-rounds; that task may then stall, and the others go on"
     )]
     Task(String, Box<Self>),
+    #[error(
+        "it has yet to hand over to the latest committee, and its own lacks a majority without the leaver. Let its round end, or abort that, and evict then"
+    )]
+    LaggingTask,
 }
 
 fn describe_members(ids: &[CoordinatorId]) -> String {

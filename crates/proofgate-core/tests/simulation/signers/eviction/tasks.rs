@@ -200,29 +200,55 @@ impl Run {
     }
 }
 
+/// Returns a run whose honest members hold the task `wire`, and their state.
+fn start_run(seed: u64) -> (Run, Cluster) {
+    // Each size of the committee would need its own proofs.
+    let mut runs = (seed << 8..).map(create_run);
+    let mut run = (runs.find(|run| run.world.committee.members.len() == 4)).unwrap();
+    let (state, log) = (run.replicas[0].state.clone(), Vec::new());
+    let mut cluster = Cluster { state, log };
+    let task = create_task(&cluster.state, "wire");
+    for (index, operation) in
+        (100..).zip(list_task_operations(&task, create_settings(), BANK_COUNT))
+    {
+        cluster.apply(create_operate_command(&cluster.state, index, operation));
+    }
+    (0..3).for_each(|index| answers::install_snapshot(&mut run, index, &cluster.state));
+    run.update_tasks();
+    (run, cluster)
+}
+
 #[test]
 fn every_task_survives_an_eviction() {
     check_seeds(SEED_COUNT, REQUIRED_EVENTS, |seed, _| {
-        // Each size of the committee would need its own proofs.
-        let mut runs = (seed << 8..).map(create_run);
-        let mut run = runs
-            .find(|run| run.world.committee.members.len() == 4)
-            .unwrap();
-        let (state, log) = (run.replicas[0].state.clone(), Vec::new());
-        let mut cluster = Cluster { state, log };
-        let task = create_task(&cluster.state, "wire");
-        for (index, operation) in
-            (100..).zip(list_task_operations(&task, create_settings(), BANK_COUNT))
-        {
-            cluster.apply(create_operate_command(&cluster.state, index, operation));
-        }
-        for index in 0..3 {
-            answers::install_snapshot(&mut run, index, &cluster.state);
-        }
-        run.update_tasks();
+        let (mut run, _) = start_run(seed);
         for _ in 0..run.world.rng.random_range(0..6) {
             run.run_episode(10);
         }
         evict_after_history(run)
     });
+}
+
+#[test]
+fn eviction_suspends_nobody_until_every_task_has_handed_over() {
+    let (mut run, mut cluster) = start_run(0);
+    let (old, new) = (run.world.nodes[0].id, create_member(REPLACEMENT_ID));
+    cluster.apply(create_operate_command(
+        &cluster.state,
+        200,
+        Operation::ReplaceCoordinator { old, new },
+    ));
+    cluster.apply(create_ready_report(
+        &cluster.state,
+        CoordinatorId(REPLACEMENT_ID),
+    ));
+    cluster.advance();
+    (0..4).for_each(|index| answers::install_snapshot(&mut run, index, &cluster.state));
+    // The leaver is down.
+    assert_eq!(run.run_attempt(0.0, Some(0)), None);
+    assert!(run.replicas.iter().all(|replica| !replica.is_suspended));
+
+    cluster.run_task(*run.tasks.keys().next().unwrap(), Cluster::advance);
+    (0..4).for_each(|index| answers::install_snapshot(&mut run, index, &cluster.state));
+    run.run_attempt(0.0, None).expect("eviction_completes");
 }
