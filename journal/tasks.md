@@ -1,7 +1,6 @@
 # Several tasks in one cluster
 
-A task is a sequence of rounds with its own model, settings, schedule and subset of the banks. The replicated state and the nodes have the structure for several. No client or command creates
-one yet, and **no test has run a second task**.
+A task is a sequence of rounds with its own model, settings, schedule and subset of the banks. [docs/tasks.md](../docs/tasks.md) says how to use one.
 
 ## The problem
 
@@ -22,71 +21,84 @@ None was measured: they differ in structure, and not in the work per update.
 The second was the first choice. It was given up on reading the verifier: a lease that is verified alone must pause the proofs of every task, or one task's crashing proof gets another task's honest bank
 refused as `unverifiable`.
 
-## What is built
-
-- `TaskId` is the `cluster_id` in a round's statements, so no signed encoding changes, and no signature or proof of one task is valid in another. The default task has the id of its cluster.
-- Every call between nodes that concerns bodies, proofs, claims or folds names a `RoundId`. So does `ReadProof`.
-- The leader's view lists a `TaskView` per task, and each coordinator reports a retention per task. A node verifies one round in progress per task.
-- `LatestRounds<T>` replaces the seven copies of "the latest round".
-- A holder hands out the proofs of the round whose first request expires soonest, and proposes separate batches per round. A verifier checks one batch per round.
-- Each task has a directory of bodies. All share the node's memory budget and disk queue.
-- A coordinator refuses a request for a task other than that of its state (`AppliedState::check_task`).
-
-The body stores, the retention and `LatestRounds` are tested with two tasks. The proof queue, the batches and the verifier's pool have only run with one.
-
 ## The design
-
-`20541240` has built steps 1 to 6, with two changes: a task's id is random and ends with its first committee's version, and the states of further tasks are a field of the default one.
 
 **A task is another instance of `ClusterState`**, in the same log. That reuses the state machine, the signer, the check of snapshots, the audit and the client as they are.
 
-1. **Log and snapshot.** An entry names its task (`CommandBatch`). The snapshot stores the order chain, the registry and the records once, and the rest per task. One lock covers all tasks, and `AppliedState` becomes a handle with a mapped guard.
-2. **Orders.** One chain. An order for a task wraps its operation, and its digest covers only a salted hash of that. An audit bundle then omits other tasks' operations and still verifies. Two chains would need a rule for
-   their relative order in approvals, the order record and evictions. The default task validates an order for the whole cluster, and the other tasks follow it: exclusions, keys, holders and the next committee. A task's banks are enrolled ones.
-3. **Committees.** Each task has its own `CommitteeChain`, whose `cluster_id` is the task's id. That binds subset keys to the task, and gives it its own `first_round`, so each task hands over between its own rounds with the existing attestations.
-   The leaver stays a voter, and no further change is ordered, until every task has moved. The id is the hash of the cluster id, the name and the committee version at the creation, and names are never reused. If the chain
-   simply started with the cluster's changes, a liar could present one of those in place of the task's own, with another `first_round`.
-4. **Signers.** One `Signer` and one record file per task, and one order record. An eviction freezes every task before any reports, settles each, and restarts on all their states.
-5. **Coordinators.** The loops of a task (ticker, folds, finalizer, mask sums, keys, blobs, history) start once per task. A request header routes a bank's call to that task's handlers and access check. The node pool stays shared.
-6. **Ingest nodes and verifiers** need each task's committee chain (`LeaderConnection::committees`), its banks' keys, and one `Relay` per task. Leases must come from one poll over all tasks.
-7. **Clients.** A session has one task and its own state directory. The guard against sending an update twice already searches sibling directories.
+1. **The id** is the `cluster_id` in a round's statements, so no signed encoding changes, and no signature or proof of one task is valid in another. It is a nonce, a hash of the cluster, the name and the nonce, and the committee
+   version at the creation. A purely random id came first: a receipt would then have verified for another cluster with the same coordinator keys, and a promotion would have had to sign the name.
+2. **Log and snapshot.** An entry names its task. The snapshot stores the order chain, the registry and the records once, and the rest per task. One lock covers all tasks.
+3. **Orders.** One chain. An order for a task wraps its operation, and its digest covers only a salted hash of that, with a tag that the task's members recognize. Others get it *sealed*, and can still verify the chain. Two chains would need a
+   rule for their relative order in approvals, the order record and evictions.
+4. **Committees.** Each task has its own `CommitteeChain` and `first_round`, and hands over between its own rounds. The leaver stays a voter, and no further change is ordered, until every task has moved.
+5. **Signers.** One `Signer` and one record file per task. An eviction freezes every task before any reports, settles each, and restarts on all their states.
+6. **Nodes.** A coordinator's loops start once per task, and a request header selects the task's handlers and access check. The data path names a `RoundId`. The failure detector, the upload queue, the memory for bodies and the verifiers are shared.
+7. **Clients.** A session has one task and its own state directory. `select_task` asks a majority, since an eviction can drop a creation. It uses the saved id after a denial or after 1 s, so that a revoked bank still obtains its outcomes;
+   no test covers that fallback. The resend guard checks the sibling stores again after saving its record, so two tasks that prepare one update at once may both fail.
+8. **Attachments** are changes, not whole sets: a new learning rate would otherwise repeat 1 MiB of files in the chain. A bank follows hash links to the head in the announcement, and later asks only for new orders. A digest in the announcement
+   would spare the first download, but changes a signed format. All versions have 8 MiB; the first choice, 32 MiB, was given up on reading that every signer rewrites the chain.
 
-A known limit of step 2: the default task's orders are not wrapped, so every member sees its settings and sizes.
-Every bank of a further task is also enrolled in the default one, and so reads its models.
+## Bugs before the first use
 
-## What remains
+A model reviewed `20541240` by reading, and found the first six. The first run of a second task on a cluster showed no bug in the service.
 
-A model reviewed `20541240` by reading. Fix the first two findings before any command creates a task, since an order cannot be removed from the chain. None is fixed yet.
+| Bug | Fix |
+|---|---|
+| `has_completed_eviction` exempted a task's pause, which other tasks see sealed. After a repeated eviction their replay failed for good | Every task's order without approvals counts as a pause |
+| A sealed pause is longer than the original, so one key could make a replay exceed its quota | A sealed order counts as 0 bytes |
+| The audit and the export read the orders outside the task's view | Each converts them once |
+| A task that cannot start silently kept a new disk from voting, and any error of a finished task was ignored at once | The alarm `task_not_restored`; an ended task is exempt after 20 failures. A running one still blocks the vote, since its models would have one copy fewer |
+| A finished task whose last round was open did not delay a second committee change | It does until it has ended |
+| A task's order record could lack an order that was confirmed while its signer was not open | It inherits the default task's record when it opens |
+| A task that was created after `RevokeKeys`, as in any restore with a revoked bank, would have failed every check of a snapshot. Found by reading | The task starts with those keys |
+| An eviction froze the cluster, and then failed on a task that had yet to hand over. Found by the simulation, at seed 8 | It fails before the freeze. See [the limits](#limits) |
 
-| Severity | Finding | Proposed fix |
-|---|---|---|
-| High | `has_completed_eviction` exempts a task's `Pause`, but members of other tasks get it as `Sealed`. After a repeated eviction, their replay of the chain fails for good | Treat every `ForTask` or `Sealed` order without approvals like a pause. Test that each accepted chain replays in every task's public view |
-| Medium | `unapproved_bytes` counts a sealed order as longer than the original, so one operator key can make members' replay exceed the quota | Count a sealed order as 0 bytes |
-| Medium | The audit gives `select_excerpt`, `derive_model_round` and `verify_replacements` the orders without `to_view` | Convert them once, in the audit and in the export |
-| Medium | `restore_tasks` waits for every task, so one without its signer's record keeps a rejoining coordinator from voting. It ignores all errors of a finished task | Exempt finished tasks after bounded retries, and name the task in an alarm |
-| Low | `find_lagging_task` ignores a finished task whose last round is in progress | Use `has_ended` |
-| Low | `record_orders` skips signers that are not open, so a task's order record can lag behind a confirmed order | Start it from the default task's record if that is longer |
+With the fixes of the first, the second and the fifth reverted, their tests fail. That was not tried for the others.
 
-The review did not cover the derivation of subset keys, the routing of log entries or the leader's loops.
+The simulation of evictions runs two further tasks with real signers, under a leader that forks logs and mutates snapshots. It checks all invariants per task, that a task's commands change no other, and that every public view replays.
+300 seeds passed, and 120 run by default. The simulations of a single honest log and of overload still have one task.
 
-Then test several tasks in the deterministic simulation: isolation, snapshots, committee changes, evictions, and the replay of every public view. The rest is designed, and not built:
+## Exports and archives
 
-1. **Client.** `Session::select_task(name)` returns a session with `consortium.to_task(id)`, `client.to_task`, the sibling directory `{principal}-{id:.16}` and a handle of the cluster's session.
-   The id comes from `ListTasks` of a majority, and is cached. `await_round` returns `Error::TaskFinished` once a majority confirms `is_task_finished`, which is unsigned.
-   Orders go through the cluster's session, wrapped with `Operation::to_task` (in `create_proposal` if they need approvals); wrap `RecordRefusal` too. `OperationRecord::new` should use `get_signed_operation`.
-   Resend guard: check the sibling stores again after `save_sent_round`, since two tasks can prepare at once.
-2. **Offline verification** (receipt, refusal, audit, promotion): derive the task's chain from the statement's `cluster_id`, and do not extend it with the cluster's changes beyond the inherited ones. An audit requires `CreateTask` in the chain. A promotion should sign its task's name.
-3. **CLI.** `--task` in `ClientOptions`, refused with cluster-wide commands. `task create` is CreateTask, Configure, Enroll, LoadModel, Resume: repeatable and proposable. `needs_model_file` and the printing of proposals must unwrap `ForTask`.
-4. **Export** writes DIR and DIR/tasks/NAME; verify-export reports tasks that operations.json names and the export lacks. Restore creates each task with a new id. Salvage reads `signer-record.ID`, `order-record.ID`, `CommandBatch::Task` and `data/tasks/ID`. Until then, each must refuse a chain with a `CreateTask`.
-5. **Early close.** A setting and a transition in `advance` (open, endorsed, nothing pending, every bank of the round's roster accepted), which each replica evaluates. `applied.rs` must wake `structure` for it, and the pacer must not delay the next round.
-6. **Attachments.** An operation `Attach { settings, files }` of at most 1 MiB; a bank reads it from the verified orders up to the announcement's head.
-7. **Page and metrics:** `?task=`, and a `task` label. **Python:** `Bank(config, task=)`, `iterate_rounds(task=)`, `Round.settings` and `files`, Flower's config. docs/tasks.md, an example, the measurement of five tasks.
-8. Check that the later changes of folds, bodies and detector are per task.
+Each task gets a whole export in `tasks/NAME`, and its own prefix in an archive. One file set for all tasks would be atomic, but an auditor of one task could not hold it, and every reader would change. The default task commits last, and its signed index lists the others.
 
-**Queries** should be rounds without a model step in one task, and not one-round tasks: tasks are limited to 256, are never deleted, and each has its own signer record, subset keys and loops.
+Its orders of other tasks are sealed, and their tags show exactly whether a task is missing, without naming it. The first plan took the names from `operations.json`, which a salvage and a limited key do not have.
+A salvage does not sort statements by task: each task's merge gets all of them, and keeps those that verify.
 
-Limits of the design:
+## Early close
 
+It is a transition that each replica evaluates, not a command of the leader, so it costs no commit. It moves the deadline to the present. Changing only the phase was the first idea, but the history and the counting of overruns take a remaining
+time of zero for a passed deadline. The pacer of rounds does not count one that follows a publication with this setting.
+
+200 local banks, 4,096 parameters, rounds of 30 s in which all send within 8 s, `perf` profile, 3 cores. From the last receipt until every bank has the model: 22.03 s without the setting (one round), and 26, 29 and 24 ms with it.
+
+The field first appeared as `early_close = false` in the description of every stored `Configure`, so old logs replayed into another state. `frozen_log_gives_the_frozen_snapshot` caught that, and it is now left out while off.
+
+## Five tasks
+
+The target is that each of five tasks with staggered deadlines is within 10% of its turnaround alone. **It was met by three of five.** `proofgate simulate workloads/five_tasks.toml`, `perf` profile: 60 banks per task, 4,096 parameters, four sites 30 ms apart.
+Nodes, banks and disk scans shared 3 cores of a busy machine. One task and five alternated three times, with four rounds each; other jobs also ran on those cores during the third pair and the run with equal deadlines.
+
+| Turnaround, s | Alone | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|--:|
+| Median of 12 rounds | 0.232 | 0.269 | 0.288 | 0.245 | 0.249 | 0.244 |
+| Median of the first two pairs | 0.228 | 0.242 | 0.289 | 0.239 | 0.241 | 0.244 |
+| Worst round | 0.269 | 0.474 | 0.758 | 0.317 | 0.324 | 0.339 |
+| Equal deadlines, median of 4 rounds | | 0.76 | 0.47 | 0.29 | 0.52 | 0.63 |
+
+Every honest bank was in every round, so none starved. The worst receipt p99 was 0.43 s alone, 1.97 s staggered and 1.38 s with equal deadlines. One task's banks prove while another closes, which probably explains the excess; that was not isolated.
+Nothing was measured at 2,000,000 parameters or on several machines.
+
+Four idle coordinators took 0.06 cores in all, and 0.31 and 0.19 with 20 further tasks (one sample of 10 s each). Each grew by 11 MB.
+
+Orders are the slowest step for a user, since each waits for four read barriers, 40 ms apart. A task's order passed a fifth. Without that, `task create` took 1,001, 1,001 and 1,015 ms against 1,197, 1,175 and 1,190
+(test profile, alternating; the new binary also had other commits). Selecting a task takes a bank 8 ms, and the first read of 1 MB of attachments 44 ms.
+
+## Limits
+
+- **A task that has yet to hand over does not survive the eviction of another member**, with four coordinators. Its committee needs the leaver, whom an eviction neither asks nor keeps. It then needs `--accept-lost-rounds`, and stalls for good.
+  That state ended 33 of 300 simulated histories, which replace a coordinator very often. A lying leader can prolong it. A fix would keep the leaver through the restart; it was not built.
+- A finished task whose last round can no longer end, since a majority has lost its signer's records, blocks the second committee change after that, until an eviction drops the round.
 - The default task's orders and models, and the task names in grants, are visible to all members. So are the count, time and signer of other tasks' orders.
-- At most 256 tasks, finished ones included; none is deleted. No tasks in a cluster founded by 0.1. A bank cannot be removed from one task.
-- A second committee change is refused while an unfinished task lags. The leaver counts as down for that task's folds, and evicting another member then may stall it.
+- At most 256 tasks, finished ones included. Each keeps its loops and rewrites its order record at every order. No tasks in a cluster founded by 0.1. A bank cannot be removed from one task.
+- No review has covered the derivation of subset keys or the routing of log entries.
