@@ -1,11 +1,12 @@
-"""Times a submission from Python and from Rust, alternately, on one local cluster.
+"""Times a submission from Rust, Python and the command line, in turn, on one local cluster.
 
     cargo build --release --bin proofgate --example time_submissions
     PROOFGATE_BINARY=target/release/proofgate python examples/measure_overhead.py \
         target/release/examples/time_submissions
 
-Both sides are timed from the verified model to the receipt. Python's time includes copying the
-model into NumPy arrays.
+Each is timed from the verified model to the saved submission, which the first byte follows at once,
+and to the receipt. Python's time includes copying the model into NumPy arrays, and that of the
+command line its start.
 """
 
 import argparse
@@ -17,10 +18,10 @@ from pathlib import Path
 import numpy as np
 import proofgate
 from credit_network import Weights
-from local_cluster import start_cluster
+from local_cluster import BINARY, start_cluster
 
 TENSOR_COUNT = 16
-SAMPLE_COUNTS = {4_096: 200, 2_000_000: 30}
+SAMPLE_COUNTS = {4_096: 100, 2_000_000: 15}
 
 
 def time_python(bank: proofgate.Bank, trained: Weights) -> float:
@@ -31,36 +32,49 @@ def time_python(bank: proofgate.Bank, trained: Weights) -> float:
     return time.perf_counter() - start
 
 
+def time_command(config_path: Path, base_path: Path, trained_path: Path) -> float:
+    start = time.perf_counter()
+    arguments = ["submit", trained_path, "--base", base_path, "--config", config_path]
+    subprocess.run([BINARY, *map(str, arguments)], check=True, capture_output=True)
+    return time.perf_counter() - start
+
+
+def split_duration(duration: float, config_path: Path) -> tuple[float, float]:
+    """Return the time until the submission was saved, and `duration`, which has just ended."""
+    end = time.time()
+    saved_at = max(path.stat().st_ctime for path in config_path.parent.rglob("submission-*.bin"))
+    return duration - (end - saved_at), duration
+
+
 def measure_dimension(rust_program: str, dimension: int, directory: Path) -> None:
     values = np.random.default_rng(0).normal(0, 1e-3, (2, TENSOR_COUNT, dimension // TENSOR_COUNT))
     initial_path, trained_path = directory / "initial", directory / "trained"
     proofgate.write_initial_model(initial_path, list(values[0]))
-    trained = dict(proofgate.write_initial_model(trained_path, list(values[1])))
-    # The first pair builds the prover's tables, and is not counted.
-    pair_count = SAMPLE_COUNTS[dimension] + 1
+    # A model's own arrays would be refused as weights that come from another model.
+    tensors = proofgate.write_initial_model(trained_path, list(values[1]))
+    trained = {name: np.array(tensor) for name, tensor in tensors.items()}
+    # The first turn builds the prover's tables, and is not counted.
+    turn_count = SAMPLE_COUNTS[dimension] + 1
+    samples: dict[str, list[tuple[float, float]]] = {"Rust": [], "Python": [], "Command line": []}
     with (
-        start_cluster(directory, initial_path, 2 * pair_count, {"duration": "1h"}) as cluster,
+        start_cluster(directory, initial_path, 3 * turn_count, {"duration": "1h"}) as cluster,
         subprocess.Popen(
             [rust_program, trained_path], stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True
         ) as rust,
     ):
         assert rust.stdin and rust.stdout
         cluster.open_rounds(1)
-        pairs = []
-        for index in range(pair_count):
-            print(cluster.get_bank_config(2 * index + 1), file=rust.stdin, flush=True)
-            pairs.append(
-                (
-                    float(rust.stdout.readline()),
-                    time_python(cluster.open_bank(2 * index + 2), trained),
-                )
-            )
-    for name, quantile in [("p10", 0.1), ("median", 0.5), ("p90", 0.9)]:
-        rust_ms, python_ms = 1000 * np.quantile(pairs[1:], quantile, axis=0)
-        overhead = python_ms / rust_ms - 1
-        print(
-            f"{dimension} {name}: Rust {rust_ms:.1f} ms, Python {python_ms:.1f} ms, {overhead:+.1%}"
-        )
+        for index in range(turn_count):
+            configs = [cluster.get_bank_config(3 * index + offset) for offset in (1, 2, 3)]
+            print(configs[0], file=rust.stdin, flush=True)
+            samples["Rust"].append(split_duration(float(rust.stdout.readline()), configs[0]))
+            duration = time_python(proofgate.Bank(configs[1]), trained)
+            samples["Python"].append(split_duration(duration, configs[1]))
+            duration = time_command(configs[2], initial_path, trained_path)
+            samples["Command line"].append(split_duration(duration, configs[2]))
+    for name, durations in samples.items():
+        saved, receipt = (1000 * np.quantile(durations[1:], [0.1, 0.5, 0.9], axis=0)).round(1).T
+        print(f"{dimension} {name}: p10, p50 and p90 {saved} ms until saved, {receipt} ms in all")
 
 
 if __name__ == "__main__":

@@ -55,6 +55,14 @@ It would not leak the update, since a crash leads to a new proof with new masks.
 - **The body would be read twice.** Its projection needs the challenge from the proof, which is why the proof comes first. Both holders would project after the last byte, on the path to the receipt.
 - **Bytes would be sent before they are saved.** A bank that crashed could not resume them, and ranks would each send their own masked update before one submission wins.
 
+## The command line
+
+[The three interfaces](../docs/proof-performance.md#from-submit-to-the-first-byte) were timed in turn. The command line is 0.1 s behind the libraries on a small model, and 0.15 to 0.5 s on a large one. On a Zen 3, seeding the TLS library
+from CPU jitter is 45% of a small submission's CPU, and the generators are 14% of a large one's.
+
+**Seeding on a second thread while the files are read gained nothing measurable**: medians of 15 alternating calls were 534 and 517 ms at 2,000,000 parameters on four cores, with minima of 447 and 462, and 89 ms for both at 4,096. Not kept.
+`AWS_LC_SYS_NO_JITTER_ENTROPY=1` at build time should remove that cost from every command. It changes where TLS gets its entropy, and was not tried.
+
 ## Not built
 
 - **Skipping the dummies** would save about 3% more, and let the service estimate an update's sparsity from the proving time.
