@@ -62,6 +62,18 @@ Larger frames were dropped: a frame is delivered whole, so they hide a slow send
 
 Wrong guess: that framing was the gap. Wake-ups between threads cost as much, and they also explain why `cee9632`, which only read larger pieces, had shown nothing.
 
+**A second look found no hot spot.** In a cluster of 200 banks with the real round's links, on four saturated Zen 3 cores, the threads for banks took 36 to 39 ms per update at both holders. Hashing, projection and AES were 12 of them,
+the kernel 9, copies 5, and the remaining 11 were spread over the allocator, HTTP/2, the runtime and rustls, each with under 1.5. Two runs each, as a multiple of the first part:
+
+| Coalescing of reads | All / arithmetic |
+|---|--:|
+| 128 KiB or 5 ms: **kept** | 3.11, 3.11 |
+| 128 KiB or 20 ms | 2.93, 2.95 |
+| 256 KiB or 20 ms | 2.98, 2.95 |
+| The same between nodes too | 2.93, 3.00; in the second run a bank got no receipt, which was not examined |
+
+That is 2 ms per update, for up to 15 ms more on every receipt and on the close. In the same cluster, the default time slice gave 20% fewer context switches than that of 0.1 ms, and 2% and 8% less CPU in two pairs of runs, which is within their noise.
+
 **Mapping the memory.** In pages of 4 KiB it took 5.3 ms per body, once per process. In huge pages it takes 0.3 to 0.5 ms if the virtual machine's host has backed them, and 20 ms if not. So the first round of a process can show tens of milliseconds per update that no later round has, spent before the burst.
 
 **Folds** copy a range that spans blocks into one buffer. All copies on a node's other threads, those of sums included, took 5.5 ms per update at 8 updates per second, so a sum over pieces was not built.
@@ -80,7 +92,15 @@ Wrong guess: that framing was the gap. Wake-ups between threads cost as much, an
 That is the alternative design, which drops the bodies after the check, entered only when it is needed. Memory must then hold what arrives between an upload and its logged fold. A fold of 55 MB starts every 5.5 s, so that is about 11 s by estimate, and 8 GB allow 700 MB/s per node.
 
 In the third row the folds fell behind, needed bodies filled the memory, and uploads ran at the rate of the spills. That was **30 to 35 MB/s, a quarter of the disk**, probably because each write of one block waits for a core, three times in the simulator.
-Writing four blocks at once should raise it, and make a sync of the log wait 8 ms instead of 2. It was not tried, and no real disk was measured.
+A write now has four blocks, so a sync of the log can wait 8 ms instead of 2. A partial body first collects four, since a transfer at the limit otherwise never has more than one in memory.
+Spilling 24 whole bodies to a real, uncapped disk, in three alternating runs:
+
+| Blocks per write | Idle cores, MB/s | Beside three spinning threads per core |
+|--:|--:|--:|
+| 1 | 860, 879, 936 | 387, 451, 416 |
+| 4 | 1,353, 1,607, 2,164 | 829, 547, 128 |
+
+The workload above was not run again, and no capped disk was measured.
 
 ## The real round
 

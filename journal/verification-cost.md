@@ -36,6 +36,9 @@ so only the verifiers' column belongs to the pacing. The later machine's virtual
 The price is the median receipt between distant sites, whose target of 1.4 s is now missed by 0.23 s. Whether the pacing or the host lengthened the turnaround of `large_burst` is not known.
 Its verifiers still take three times what the arithmetic of such batches needs. The figure includes deriving the generators and 31 idle seconds, and was not divided further.
 
+On eight machines with one site lost, verifiers took 14 to 15 ms per update at an interval of 240 ms. A verdict followed its stored body by 0.23 s on average, 0.37 s at the 90th percentile and 0.70 s at the 99th.
+A quarter of the proofs first waited at their holder, because its five polls were all waiting for the next batch. Half the interval would remove that wait too, for about 2.3 ms per update by count; it was not run.
+
 ## The fixed cost: missed
 
 `curve25519-dalek` 5.1.1 is its latest release, and its IFMA backend is already selected at run time. Its bucket method takes 46 ns per addition and 33 additions per generator,
