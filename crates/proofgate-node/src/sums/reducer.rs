@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
-use proofgate_core::{Digest, Principal, SubmissionId, protobuf::Message};
+use proofgate_core::{
+    Digest, Principal, SubmissionId, protobuf::Message, timeouts::NODE_DOWN_TIMEOUT,
+};
 use proofgate_proof::Parameters;
 use proofgate_transport::{Endpoint, Peer, Status};
 
@@ -41,7 +43,7 @@ impl Reducer {
             node,
             leader_connection,
             local_holder,
-            reductions: SharedWork::default(),
+            reductions: SharedWork::new(NODE_DOWN_TIMEOUT, usize::MAX),
         })
     }
 

@@ -16,6 +16,9 @@ use crate::{node::run_computation, rpc::ReadBody, schema};
 
 /// The bodies in memory at once, and the ranges of each that are requested at once.
 const CONCURRENT_READ_COUNT: usize = 4;
+/// A coordinator requests the later ranges of a large sum only once the slowest adder has returned the first ones.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_SUM_COUNT: usize = 8;
 
 pub(crate) struct SourcedSums {
     client: Client,
@@ -26,7 +29,7 @@ impl SourcedSums {
     pub fn new(client: Client) -> Self {
         Self {
             client,
-            sums: SharedWork::default(),
+            sums: SharedWork::new(IDLE_TIMEOUT, MAX_SUM_COUNT),
         }
     }
 
