@@ -23,11 +23,12 @@ class LocalCluster:
     def open_bank(self, bank_id: int) -> proofgate.Bank:
         return proofgate.Bank(self.get_bank_config(bank_id))
 
-    def operate(self, *arguments: str | int | Path) -> None:
-        """Run `proofgate operator` with `arguments`."""
+    def operate(self, *arguments: str | int | Path) -> str:
+        """Run `proofgate operator` with `arguments`, and return its output."""
         config = self.directory / "operator" / "operator.toml"
         command = [BINARY, "operator", "--config", config, *arguments]
-        subprocess.run(list(map(str, command)), check=True, capture_output=True, text=True)
+        texts = list(map(str, command))
+        return subprocess.run(texts, check=True, capture_output=True, text=True).stdout
 
     def set_sizes(self, sizes: Sequence[int]) -> None:
         """Sign the sizes of the banks 1 to `len(sizes)`."""

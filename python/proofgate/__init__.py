@@ -10,7 +10,7 @@ for training_round in bank.iterate_rounds():
 """
 
 from proofgate._native import __version__
-from proofgate.bank import Bank, Clipping, Receipt, Report, Round, RoundEnd
+from proofgate.bank import Bank, Report, Round, RoundEnd
 from proofgate.errors import (
     AlreadySubmittedError,
     ConfigurationError,
@@ -18,13 +18,16 @@ from proofgate.errors import (
     LateError,
     OutcomeUnknownError,
     ProofgateError,
+    QueryError,
     RefusedError,
     ServiceTimeoutError,
     TaskFinishedError,
     UnknownTaskError,
 )
 from proofgate.model import Model, write_initial_model
+from proofgate.queries import Query, QueryTask, VectorSum
 from proofgate.reader import PromotedModel, Reader
+from proofgate.receipt import Clipping, Receipt
 
 __all__ = [
     "AlreadySubmittedError",
@@ -37,6 +40,9 @@ __all__ = [
     "OutcomeUnknownError",
     "ProofgateError",
     "PromotedModel",
+    "Query",
+    "QueryError",
+    "QueryTask",
     "Reader",
     "Receipt",
     "RefusedError",
@@ -46,6 +52,7 @@ __all__ = [
     "ServiceTimeoutError",
     "TaskFinishedError",
     "UnknownTaskError",
+    "VectorSum",
     "__version__",
     "write_initial_model",
 ]

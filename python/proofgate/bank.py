@@ -14,44 +14,14 @@ from typing import Any
 
 from proofgate import _native
 from proofgate._kept import Origin
-from proofgate._tensors import Weights
+from proofgate._tensors import EncodedTensor, Weights
 from proofgate.errors import AlreadySubmittedError, InvalidTensorError, TaskFinishedError
 from proofgate.model import Model
+from proofgate.queries import Query
+from proofgate.receipt import Clipping, Receipt
 
 _logger = logging.getLogger("proofgate")
 atexit.register(_native.await_logging_threads)
-
-
-@dataclass(frozen=True)
-class Clipping:
-    """How an update was changed to satisfy the bounds of its round."""
-
-    original_l2_norm: float
-    """The L2 norm of the update before clipping."""
-    l2_scale_factor: float
-    """The factor, from 0 to 1, that was applied to every coordinate."""
-    clipped_coordinate_count: int
-    """The number of coordinates that still exceeded the coordinate bound, and were clamped."""
-    are_statistics_clipped: bool = False
-    """Whether a bound changed the running statistics. The other fields describe the weights."""
-
-    @property
-    def is_clipped(self) -> bool:
-        """Whether a bound changed the weights or the running statistics."""
-        are_weights_clipped = self.l2_scale_factor < 1 or self.clipped_coordinate_count > 0
-        return are_weights_clipped or self.are_statistics_clipped
-
-
-@dataclass(frozen=True)
-class Receipt:
-    """A verified acceptance. The update is in the next model, unless the round is aborted."""
-
-    round_number: int
-    submission_digest: str
-    path: Path
-    """The file with the coordinators' signatures, for `proofgate audit`."""
-    clipping: Clipping | None
-    """None only if another program quantized this round's submission itself."""
 
 
 @dataclass(frozen=True)
@@ -213,14 +183,21 @@ class Round:
         whatever its metrics, and one with other weights raises `AlreadySubmittedError`. Also raises
         `InvalidTensorError`, `RefusedError`, `OutcomeUnknownError` or `ServiceTimeoutError`.
         """
+        return self._submit_tensors(self.model._encode_trained(weights, training_dtype), metrics)
+
+    def _submit_tensors(
+        self, tensors: list[EncodedTensor] | None, metrics: Mapping[str, float] | None
+    ) -> Receipt:
         values = _convert_metrics({} if metrics is None else metrics)
-        digest, path, clipping, conflict = self._native.submit(
-            self.model._encode_trained(weights, training_dtype), values
-        )
+        digest, path, clipping, conflict = self._native.submit(tensors, values)
         receipt = Receipt(self.number, digest, Path(path), clipping and Clipping(*clipping))
         if conflict is not None:
             raise AlreadySubmittedError(conflict, receipt)
         return receipt
+
+    def report_metrics(self, metrics: Mapping[str, float]) -> Receipt:
+        """Submit `metrics` without training. The bank counts as a zero in the mean update."""
+        return self._submit_tensors(None, metrics)
 
     def await_end(self) -> RoundEnd:
         """Wait until the round is published or aborted."""
@@ -273,6 +250,30 @@ class Bank:
             yield training_round
             if (reason := training_round._native.await_abort_reason()) is not None:
                 _logger.warning("round %d was aborted: %s", training_round.number, reason)
+
+    def await_query(self, *, task: str = "queries", after: int = 0) -> Query:
+        """Wait for an open query that this bank has not answered, in a round later than `after`."""
+        if task not in self._tasks:
+            self._tasks.setdefault(task, self._native.await_query_task(task))
+        return Query(self._tasks[task].await_query(after + 1))
+
+    def iterate_queries(self, *, task: str = "queries") -> Iterator[Query]:
+        """Yield each query once, until the task is finished."""
+        round_number = 0
+        while True:
+            try:
+                query = self.await_query(task=task, after=round_number)
+            except TaskFinishedError:
+                return
+            round_number = query.round_number
+            yield query
+
+    def answer_query(self, dataframe: Any, *, task: str = "queries") -> Receipt:
+        """Wait for an open query for statistics, and call `Query.answer`. It skips other kinds."""
+        query = self.await_query(task=task)
+        while query.kind != "stats":
+            query = self.await_query(task=task, after=query.round_number)
+        return query.answer(dataframe)
 
     def fetch_model(self, round_number: int | None = None, *, task: str = "default") -> Model:
         """Download the model after `round_number`; by default the latest. 0 is the initial one."""

@@ -3,7 +3,7 @@
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from proofgate.bank import Receipt
+    from proofgate.receipt import Receipt
 
 
 class ProofgateError(Exception):
@@ -16,6 +16,10 @@ class ConfigurationError(ProofgateError):
 
 class InvalidTensorError(ProofgateError, ValueError):
     """A tensor or a metric is missing, unknown, misshapen or not finite. Nothing was sent."""
+
+
+class QueryError(ProofgateError, ValueError):
+    """A query or its data is invalid, `bank.toml` forbids it, or its round was aborted."""
 
 
 class ServiceTimeoutError(ProofgateError, TimeoutError):

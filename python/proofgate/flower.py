@@ -42,9 +42,10 @@ from proofgate._loading import check_patterns
 from proofgate._names import format_names, list_patterns, matches_pattern
 from proofgate._precision import find_training_dtypes, parse_dtype, round_array
 from proofgate._sources import list_positions
-from proofgate.bank import Bank, Receipt
+from proofgate.bank import Bank
 from proofgate.errors import InvalidTensorError, ProofgateError
 from proofgate.model import Model
+from proofgate.receipt import Receipt
 
 _Config: TypeAlias = Mapping[str, bool | int | float | str]
 _Arrays: TypeAlias = dict[str, NDArray[Any]]

@@ -10,6 +10,7 @@ use pyo3::{prelude::*, pybacked::PyBackedBytes, types::PyDict};
 use crate::{
     errors::convert_error,
     model::{Model, Tensor, view_tensors},
+    queries::Query,
     runtime::run_call,
 };
 
@@ -38,6 +39,15 @@ impl Bank {
 
     fn select_task(&self, py: Python<'_>, name: &str) -> PyResult<Self> {
         run_call(py, self.0.select_task(name)).map(Self)
+    }
+
+    fn await_query_task(&self, py: Python<'_>, name: &str) -> PyResult<Self> {
+        run_call(py, self.0.await_query_task(name)).map(Self)
+    }
+
+    fn await_query(&self, py: Python<'_>, min_round: u64) -> PyResult<Query> {
+        let (bank, asked) = (self.0.clone(), run_call(py, self.0.await_query(min_round))?);
+        Ok(Query { bank, asked })
     }
 
     fn get_id(&self) -> u32 {
@@ -154,13 +164,17 @@ impl Round {
             .as_secs_f64()
     }
 
+    /// Without `tensors`, it submits the unchanged model.
     fn submit(
         &self,
         py: Python<'_>,
-        tensors: Vec<Tensor<PyBackedBytes>>,
+        tensors: Option<Vec<Tensor<PyBackedBytes>>>,
         metrics: BTreeMap<String, f64>,
     ) -> PyResult<Receipt> {
-        let views = view_tensors(&tensors)?;
+        let views = match &tensors {
+            Some(tensors) => view_tensors(tensors)?,
+            None => self.round.model.get_tensors(),
+        };
         let mut update = py
             .detach(|| with_default_float_environment(|| self.round.model.compute_update(&views)))
             .map_err(convert_error)?;

@@ -9,6 +9,7 @@ import_exception!(proofgate.errors, InvalidTensorError);
 import_exception!(proofgate.errors, LateError);
 import_exception!(proofgate.errors, OutcomeUnknownError);
 import_exception!(proofgate.errors, ProofgateError);
+import_exception!(proofgate.errors, QueryError);
 import_exception!(proofgate.errors, RefusedError);
 import_exception!(proofgate.errors, ServiceTimeoutError);
 import_exception!(proofgate.errors, TaskFinishedError);
@@ -28,6 +29,7 @@ pub fn convert_error(error: impl Into<Error>) -> PyErr {
             OutcomeUnknownError::new_err(format!("{message}: {cause}"))
         }
         Error::Model(_) => InvalidTensorError::new_err(message),
+        Error::Query(_) => QueryError::new_err(message),
         Error::Timeout { .. } => ServiceTimeoutError::new_err(message),
         Error::TaskFinished(_) => TaskFinishedError::new_err(message),
         Error::UnknownTask { .. } => UnknownTaskError::new_err(message),

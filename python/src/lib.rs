@@ -6,6 +6,7 @@ mod errors;
 mod identity;
 mod logging;
 mod model;
+mod queries;
 mod reader;
 mod runtime;
 
@@ -18,6 +19,7 @@ mod _native {
         identity::{create_signing_request, describe_identity, install_certificate},
         logging::await_logging_threads,
         model::Model,
+        queries::{Query, QueryTask},
         reader::{PromotedModel, Reader},
     };
 

@@ -31,7 +31,7 @@ impl Reader {
 }
 
 #[pyclass(frozen, module = "proofgate._native")]
-pub struct PromotedModel(proofgate_client::PromotedModel);
+pub struct PromotedModel(pub proofgate_client::PromotedModel);
 
 #[pymethods]
 impl PromotedModel {

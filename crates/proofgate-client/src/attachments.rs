@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use proofgate_core::{
-    Announcement, Digest, Signed, Statement, TaskId,
-    state::{OperatorChain, Order},
+    Announcement, Consortium, Digest, Signed, Statement, TaskId,
+    state::{Operation, OperatorChain, Order},
 };
 use proofgate_proto::bank::ListOrders;
 
@@ -23,15 +23,22 @@ impl Session {
         &self,
         announcement: &Announcement,
     ) -> Result<Arc<Attachments>, Error> {
+        Ok(self.fetch_chain_position(announcement).await?.attachments)
+    }
+
+    pub(crate) async fn fetch_chain_position(
+        &self,
+        announcement: &Announcement,
+    ) -> Result<ChainPosition, Error> {
         // A round of release 0.1 names no order.
         let Some(head) = announcement.operator_chain else {
-            return Ok(Arc::default());
+            return Ok(ChainPosition::default());
         };
         let (task, known) = (self.0.consortium.task, self.0.chain_position.lock().clone());
         let mut position = None;
         if let Some(known) = known {
             if known.head == head {
-                return Ok(known.attachments);
+                return Ok(known);
             }
             let request = ListOrders {
                 skipped_count: known.order_count,
@@ -43,11 +50,7 @@ impl Session {
         let position = match position {
             Some(position) => position,
             None => {
-                let start = ChainPosition {
-                    head: OperatorChain::new(&self.0.consortium).get_head(),
-                    ..ChainPosition::default()
-                };
-                let follow = |orders: &Vec<_>| follow_orders(task, start.clone(), orders, head);
+                let follow = |orders: &Vec<_>| follow_whole_chain(&self.0.consortium, orders, head);
                 let check = |orders: &_| {
                     follow(orders)
                         .map(drop)
@@ -58,8 +61,21 @@ impl Session {
             }
         };
         *self.0.chain_position.lock() = Some(position.clone());
-        Ok(position.attachments)
+        Ok(position)
     }
+}
+
+/// Does the same as [`follow_orders`] from the charter on, in the task of `consortium`.
+pub(crate) fn follow_whole_chain(
+    consortium: &Consortium,
+    orders: &[Arc<Signed<Order>>],
+    head: Digest,
+) -> Option<ChainPosition> {
+    let start = ChainPosition {
+        head: OperatorChain::new(consortium).get_head(),
+        ..ChainPosition::default()
+    };
+    follow_orders(consortium.task, start, orders, head)
 }
 
 /// Returns the position at `head`, if the first of `orders` lead there from `position` and hide nothing of `task`.
@@ -77,6 +93,9 @@ fn follow_orders(
             return None;
         }
         Arc::make_mut(&mut position.attachments).apply_operation(&order.operation);
+        if let Operation::SetSizes(sizes) = &order.operation {
+            position.has_sizes = sizes.is_some();
+        }
         position.head = order.compute_digest();
         position.order_count += 1;
     }
@@ -88,7 +107,7 @@ mod tests {
     use ed25519_dalek::SigningKey;
     use proofgate_core::{
         NamedTask, Principal, Role,
-        state::{AttachmentChange, Operation, SettingValue},
+        state::{AttachmentChange, SettingValue},
     };
 
     use super::*;

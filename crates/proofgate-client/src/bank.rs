@@ -1,6 +1,7 @@
 //! A bank: one durable submission per round, and the verified model before and after it.
 
 mod outcomes;
+mod queries;
 mod resend;
 
 use std::{
@@ -17,7 +18,9 @@ use proofgate_core::{
 use proofgate_model::Model;
 use proofgate_proof::{ProveError, ProvenUpdate, RoundContext, prepare_prover, prove};
 use proofgate_proto::bank::{CurrentRound, RoundInfo};
+use proofgate_query::QueryPolicy;
 
+pub use self::queries::QueryRound;
 use crate::{
     Accepted, Attachments, BankConfig, CertifiedRound, EndedRound, Error, ModelDelivery,
     PreparedSubmission, Round, SendOptions, Session, Update,
@@ -44,6 +47,7 @@ struct BankState {
     store: Store,
     models: Arc<ModelHolder>,
     history: Mutex<History>,
+    policy: QueryPolicy,
     prover: OnceLock<Prover>,
 }
 
@@ -59,11 +63,20 @@ struct History {
 impl Bank {
     /// Loads the files that `config` names, and checks that the state directory is usable. It opens no connection.
     pub fn open(config: &BankConfig) -> Result<Self, Error> {
-        Self::from_session(Session::open(config)?, config.model_delivery)
+        let policy = config.queries.clone();
+        Self::from_parts(Session::open(config)?, config.model_delivery, policy)
     }
 
-    /// Creates a bank that makes its calls through `session`.
+    /// Creates a bank that makes its calls through `session`, and answers no query.
     pub fn from_session(session: Session, delivery: ModelDelivery) -> Result<Self, Error> {
+        Self::from_parts(session, delivery, QueryPolicy::default())
+    }
+
+    fn from_parts(
+        session: Session,
+        delivery: ModelDelivery,
+        policy: QueryPolicy,
+    ) -> Result<Self, Error> {
         let session = session.require_role(Role::Bank)?;
         session.check_state_directory()?;
         let store = Store {
@@ -75,6 +88,7 @@ impl Bank {
             store,
             models,
             history: Mutex::default(),
+            policy,
             prover: OnceLock::new(),
         })))
     }
@@ -83,7 +97,7 @@ impl Bank {
     /// the rounds that it has joined, and their model.
     pub async fn select_task(&self, name: &str) -> Result<Self, Error> {
         let session = self.0.session.select_task(name).await?;
-        Self::from_session(session, self.0.models.delivery)
+        Self::from_parts(session, self.0.models.delivery, self.0.policy.clone())
     }
 
     /// Proves with `prover` from now on. For simulations; only the first call has an effect.

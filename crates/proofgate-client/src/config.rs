@@ -7,6 +7,7 @@ use std::{
 };
 
 use proofgate_proto::{FileError, read_toml};
+use proofgate_query::QueryPolicy;
 use proofgate_transport::Proxy;
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +35,9 @@ pub struct ClientConfig {
     pub model_delivery: ModelDelivery,
     /// When to stop retrying.
     pub timeouts: Timeouts,
+    /// The queries that a bank answers, and its budget.
+    #[serde(skip_serializing_if = "QueryPolicy::is_default")]
+    pub queries: QueryPolicy,
 }
 
 /// How a bank obtains the next model. Both ways check its hash against the certificate.
@@ -84,6 +88,7 @@ impl Default for ClientConfig {
             source_address: None,
             model_delivery: ModelDelivery::default(),
             timeouts: Timeouts::default(),
+            queries: QueryPolicy::default(),
         }
     }
 }
@@ -128,6 +133,6 @@ impl ClientConfig {
                 ));
             }
         }
-        Ok(())
+        (self.queries.validate()).map_err(|error| FileError::new(path, error))
     }
 }

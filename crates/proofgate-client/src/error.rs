@@ -5,6 +5,7 @@ use std::{path::PathBuf, time::Duration};
 use proofgate_core::{Digest, Principal, Refusal, Role};
 use proofgate_model::ModelError;
 use proofgate_proto::FileError;
+use proofgate_query::QueryError;
 use proofgate_transport::{Code, PkiError};
 
 use crate::Accepted;
@@ -94,6 +95,9 @@ pub enum Error {
     /// The update or the model is invalid. Nothing was sent.
     #[error(transparent)]
     Model(#[from] ModelError),
+    /// A query or its answer is invalid, the bank's policy forbids it, or it has no result. Nothing was sent.
+    #[error(transparent)]
+    Query(#[from] QueryError),
     /// The integers exceed the round's bounds or have the wrong length. Nothing was sent.
     #[error("cannot prove the update: {0}")]
     Unprovable(String),

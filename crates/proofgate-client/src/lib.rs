@@ -35,10 +35,12 @@ mod download;
 mod error;
 mod failover;
 mod fingerprint;
+mod ledger;
 mod observation;
 mod operator;
 mod output_file;
 mod promotion;
+mod queries;
 mod reads;
 mod receipt_file;
 mod refusal;
@@ -55,18 +57,20 @@ mod upload;
 mod upload_record;
 
 pub use accepted::Accepted;
-pub use bank::Bank;
+pub use bank::{Bank, QueryRound};
 pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeouts};
 pub use cross_check::finish_renewal_checks;
 pub use error::Error;
+pub use ledger::{Ledger, LedgerEntry};
 pub use observation::{Answer, Observation, Observer};
 pub use operator::{
-    EvictionOptions, IdentityStatus, ModelFiles, Operator, Proposals, ReplacementProgress,
-    RetainedData, get_model_files,
+    EvictionOptions, IdentityStatus, ModelFiles, Operator, Proposals, QueryTask, QueryTaskOptions,
+    ReplacementProgress, RetainedData, create_query_model, get_model_files,
 };
 pub use output_file::{refuse_url, write_output_file};
 pub use promotion::{PromotedModel, SignedPromotion};
 pub use proofgate_core::state::{Attachments, SettingValue};
+pub use queries::{QUERY_TASK_NAME, read_query_result};
 pub use reads::CertifiedRound;
 pub use receipt_file::{ReceiptFile, read_receipt};
 pub use refusal::{RefusalError, SignedRefusal, read_refusal};

@@ -3,6 +3,7 @@
 mod approvals;
 mod eviction;
 mod orders;
+mod queries;
 mod renewals;
 mod replacement;
 mod retained;
@@ -23,6 +24,7 @@ pub use self::{
     approvals::Proposals,
     eviction::EvictionOptions,
     orders::{ModelFiles, get_model_files},
+    queries::{QueryTask, QueryTaskOptions, create_query_model},
     renewals::IdentityStatus,
     replacement::ReplacementProgress,
     retained::RetainedData,

@@ -360,6 +360,7 @@ pub(crate) struct ChainPosition {
     pub(crate) order_count: u64,
     pub(crate) head: Digest,
     pub(crate) attachments: Arc<Attachments>,
+    pub(crate) has_sizes: bool,
 }
 
 /// The latest deadline that a coordinator has reported.

@@ -8,10 +8,11 @@ use clap::Subcommand;
 use proofgate_client::{
     ReceiptFile, Session,
     audit::{self, AuditBundle, AuditReport},
-    read_receipt, read_refusal,
+    read_query_result, read_receipt, read_refusal,
 };
 use proofgate_core::{AbortReason, DEFAULT_TASK_NAME, RoundResult, history::BankSet};
 use proofgate_proto::load_consortium;
+use proofgate_query::QueryResult;
 
 use crate::{
     archive::{self, read_archived_bundle},
@@ -19,6 +20,7 @@ use crate::{
     export::{Scope, verify_export},
     files::{read_bytes, write_file},
     output::{print_json, print_line},
+    query_report::print_result,
     report::format_report,
     salvage::SalvageOptions,
 };
@@ -171,12 +173,17 @@ impl AuditCommand {
                 consortium,
                 json,
             } => {
-                let report = verify_bundle(&bundle, receipt.as_deref(), &consortium)?;
+                let (report, result) = verify_bundle(&bundle, receipt.as_deref(), &consortium)?;
                 if json {
-                    print_json(&report)
-                } else {
-                    print_report(&report)
+                    return print_json(&ReportWithResult { report, result });
                 }
+                print_report(&report)?;
+                result.map_or(Ok(()), |result| {
+                    print_line(
+                        "verified: the result of the round's query follows from the aggregate",
+                    )?;
+                    print_result(&result)
+                })
             }
             Self::VerifyExport {
                 directory,
@@ -195,6 +202,14 @@ impl AuditCommand {
     }
 }
 
+#[derive(serde::Serialize)]
+struct ReportWithResult {
+    #[serde(flatten)]
+    report: AuditReport,
+    #[serde(rename = "query_result", skip_serializing_if = "Option::is_none")]
+    result: Option<QueryResult>,
+}
+
 fn format_round(round: u64, task: &Option<String>) -> String {
     match task {
         Some(name) => format!("round {round} of the task {name:?}"),
@@ -206,15 +221,21 @@ fn verify_bundle(
     path: &Path,
     receipt: Option<&Path>,
     consortium: &Path,
-) -> anyhow::Result<AuditReport> {
+) -> anyhow::Result<(AuditReport, Option<QueryResult>)> {
     let consortium = load_consortium(consortium)?;
     let receipt = receipt
         .map(read_receipt)
         .transpose()?
         .map(|accepted| accepted.receipt);
-    AuditBundle::decode(&read_bytes(path)?)
-        .and_then(|bundle| audit::verify(&consortium, &bundle, receipt.as_ref()))
-        .with_context(|| format!("the audit of {} failed", path.display()))
+    let describe_failure = || format!("the audit of {} failed", path.display());
+    let bundle = AuditBundle::decode(&read_bytes(path)?).with_context(describe_failure)?;
+    let report =
+        audit::verify(&consortium, &bundle, receipt.as_ref()).with_context(describe_failure)?;
+    let result = read_query_result(&consortium, &bundle).unwrap_or_else(|error| {
+        tracing::warn!(%error, "the round's query has no result");
+        None
+    });
+    Ok((report, result))
 }
 
 fn print_report(report: &AuditReport) -> anyhow::Result<()> {

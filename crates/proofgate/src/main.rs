@@ -1,5 +1,6 @@
 //! The `proofgate` command line.
 
+mod answer;
 mod archive;
 mod attachments;
 mod audit;
@@ -21,6 +22,7 @@ mod model;
 mod node;
 mod operator;
 mod output;
+mod query_report;
 mod report;
 mod runtime;
 mod salvage;
@@ -71,6 +73,8 @@ enum Command {
     Attachments(attachments::ReadOptions),
     /// Prove and submit a bank's trained weights. A refusal has exit status 3
     Submit(submit::SubmitOptions),
+    /// Wait for a query, and answer it from a bank's CSV file. --task defaults to queries
+    Answer(answer::AnswerOptions),
     /// Verify a receipt
     #[command(subcommand)]
     Receipt(audit::ReceiptCommand),
@@ -114,6 +118,7 @@ fn run_command(arguments: Arguments) -> anyhow::Result<()> {
         Command::Model(command) => run_single_threaded(command.run()),
         Command::Attachments(options) => run_single_threaded(options.run()),
         Command::Submit(options) => run_single_threaded(options.run()),
+        Command::Answer(options) => run_single_threaded(options.run()),
         Command::Receipt(command) => command.run(),
         Command::Refusal(command) => command.run(),
         Command::Audit(command) => run_single_threaded(command.run()),

@@ -8,6 +8,7 @@ pub mod listings;
 mod model_sources;
 mod models;
 mod proposals;
+mod queries;
 mod restore;
 pub mod tasks;
 
@@ -134,6 +135,11 @@ enum OrderCommand {
     /// Train several models in one cluster
     #[command(subcommand)]
     Task(tasks::TaskCommand),
+    /// Ask the banks for a pooled result, and wait for it. Repeating the command prints the result again
+    #[command(subcommand)]
+    Query(queries::QueryCommand),
+    /// Ask the banks to score their labeled records with a promoted model, and print the pooled ROC-AUC and PR-AUC
+    Evaluate(queries::EvaluateOptions),
     /// Continue training in a new cluster from an export of a lost one: its latest model, settings, banks, revocations, readers and promotions
     Restore(restore::RestoreOptions),
     /// Set the initial model, or replace the model between two rounds. It may have other tensors
@@ -207,8 +213,8 @@ impl OperatorCommand {
                 match command {
                     Action(action) => action.is_for_one_task(),
                     Start(_) | LoadModel(_) | Rollback(_) | Promote(_) | Checkpoints(_)
-                    | Configure(_) | Attach(_) => true,
-                    Task(_) | Restore(_) | Evict { .. } | AddCoordinator { .. } => false,
+                    | Configure(_) | Attach(_) | Evaluate(_) => true,
+                    Task(_) | Query(_) | Restore(_) | Evict { .. } | AddCoordinator { .. } => false,
                 }
             }
             Self::Export { .. }
@@ -312,6 +318,8 @@ impl OrderCommand {
                 tasks::print_tasks(operator.get_session(), json).await
             }
             Self::Task(command) => command.plan(operator).await?.run(operator).await,
+            Self::Query(command) => command.read_request()?.run(operator).await,
+            Self::Evaluate(options) => options.read_request(operator).await?.run(operator).await,
             Self::Restore(options) => options.run(operator, client).await,
             Self::LoadModel(options) => options.run(operator).await,
             Self::Rollback(options) => options.run(operator).await,
@@ -354,6 +362,10 @@ impl OrderCommand {
         plan.operations = match self {
             Self::Start(options) => return options.plan(operator).await,
             Self::Task(command) => return command.plan(operator).await,
+            Self::Query(command) => return command.read_request()?.plan(operator).await,
+            Self::Evaluate(options) => {
+                return options.read_request(operator).await?.plan(operator).await;
+            }
             Self::Restore(options) => return Ok(options.plan(operator, client).await?.0),
             Self::LoadModel(options) => return options.plan(operator).await,
             Self::Rollback(options) => return options.plan(operator).await,

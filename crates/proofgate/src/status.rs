@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use anyhow::{Context, ensure};
 use clap::Args;
-use proofgate_client::Operator;
+use proofgate_client::{Ledger, Operator};
 use proofgate_core::{BankId, DEFAULT_TASK_NAME, Principal, Role, text::quote_text};
 use proofgate_proto::{
     advice::list_advice,
@@ -21,6 +21,7 @@ use crate::{
     },
     operator::tasks::describe_task,
     output::{print_json, print_line},
+    query_report::print_ledger,
     report::{format_bounds, format_certified_report, format_report},
 };
 
@@ -58,6 +59,9 @@ impl StatusOptions {
             let info = session.get_round().await?;
             let mut tasks = session.list_tasks().await?;
             self.print_round_info(&info, &tasks)?;
+            if !self.json {
+                print_ledger(&Ledger::new(&session), &self.client.load_config()?.queries)?;
+            }
             tasks.retain(|task| !self.json && task.name != DEFAULT_TASK_NAME);
             return (tasks.iter())
                 .try_for_each(|task| print_line(format_args!("task {}", describe_task(task))));

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use proofgate_client::{Error, ModelFiles, get_model_files};
-use proofgate_core::{BlobRef, ModelState};
+use proofgate_client::{Error, ModelFiles, create_query_model, get_model_files};
+use proofgate_core::{BlobRef, ModelState, state::Operation};
 use proofgate_model::{Model, OptimizerState};
 
 use crate::export::find_exported_model;
@@ -12,6 +12,16 @@ use crate::export::find_exported_model;
 pub struct ModelSources {
     pub files: Option<ModelFiles>,
     pub export: Option<PathBuf>,
+}
+
+/// Returns the files that `operation` loads, if they are those of a task for queries, which anyone can create.
+pub fn find_query_model(operation: &Operation) -> Option<ModelFiles> {
+    let (Some(_), loaded @ Operation::LoadModel { dimension, .. }) = operation.split_task() else {
+        return None;
+    };
+    let (model, optimizer_state) = create_query_model(*dimension as usize).ok()?;
+    (Operation::from_model(&model, &optimizer_state).ok()? == *loaded)
+        .then(|| get_model_files(&model, &optimizer_state))
 }
 
 impl ModelSources {

@@ -15,8 +15,11 @@ use proofgate_core::{
 };
 
 use super::{
-    EvictionFlags, OrderCommand, configure::describe_differences, listings::format_unix_time,
-    model_sources::ModelSources, models, restore,
+    EvictionFlags, OrderCommand,
+    configure::describe_differences,
+    listings::format_unix_time,
+    model_sources::{ModelSources, find_query_model},
+    models, restore,
 };
 use crate::{
     attachments::print_change,
@@ -206,10 +209,11 @@ impl ApplyOptions {
     fn read_models(&self, proposal: &SignedProposal) -> anyhow::Result<ModelSources> {
         if !self.model.has_model() {
             let export = self.export.clone();
-            let sources = ModelSources {
-                files: None,
-                export,
-            };
+            let first = (proposal.operations.iter()).find(|it| it.find_model().is_some());
+            let files = first
+                .filter(|_| export.is_none())
+                .and_then(find_query_model);
+            let sources = ModelSources { files, export };
             for state in proposal.operations.iter().filter_map(Operation::find_model) {
                 if !sources.is_empty() {
                     sources.find_files(state)?;

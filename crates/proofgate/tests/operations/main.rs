@@ -23,6 +23,7 @@ mod monitoring;
 mod orders;
 mod page;
 mod promotions;
+mod queries;
 mod releases;
 mod repeated_submit;
 mod replacement;

@@ -1,0 +1,180 @@
+//! What a bank allows, and its budget. Costs are in zero-concentrated differential privacy, whose parameter is `rho`.
+
+use std::fmt;
+
+use opendp::{
+    combinators::{CompositionMeasure, ConcentratedMeasure},
+    measures::ZeroConcentratedDivergence,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{QueryError, error::ensure};
+
+/// The `delta` at which every `epsilon` is stated.
+pub const DELTA: f64 = 1e-6;
+/// The cost of a query that states none.
+pub const DEFAULT_EPSILON: f64 = 1.0;
+
+/// What a query asks for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum QueryKind {
+    /// Statistics of columns.
+    Stats,
+    /// The curves of a model's scores.
+    Evaluation,
+    /// A vector that the bank's own code computes.
+    Vector,
+}
+
+impl fmt::Display for QueryKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// The `[queries]` table of `bank.toml`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct QueryPolicy {
+    /// The kinds that the bank answers; none by default.
+    pub allow: Vec<QueryKind>,
+    /// Whether it answers queries without noise. That makes results exact, and is off because two exact sums can reveal a
+    /// bank's answer. Turn it on only for data that the other members may learn; see journal/queries.md.
+    pub allow_exact: bool,
+    /// The budget of all answers with noise together.
+    pub epsilon: f64,
+}
+
+impl Default for QueryPolicy {
+    fn default() -> Self {
+        Self {
+            allow: Vec::new(),
+            allow_exact: false,
+            epsilon: 8.0,
+        }
+    }
+}
+
+impl QueryPolicy {
+    /// Returns whether no key is set.
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// Checks the range of the budget.
+    pub fn validate(&self) -> Result<(), QueryError> {
+        check_epsilon("queries.epsilon", self.epsilon)
+    }
+
+    /// Checks that a query of `kind` may be answered at the cost `rho`, or exactly, after answers with `spent_rhos`.
+    pub fn check_query(
+        &self,
+        kind: QueryKind,
+        rho: Option<f64>,
+        spent_rhos: &[f64],
+    ) -> Result<(), QueryError> {
+        ensure!(
+            self.allow.contains(&kind),
+            "this bank does not answer \"{kind}\" queries; `allow = [\"{kind}\"]` in the [queries] table of bank.toml allows them"
+        );
+        let Some(rho) = rho else {
+            ensure!(
+                self.allow_exact,
+                "the query asks for an answer without noise, which needs `allow_exact = true` in the [queries] table of bank.toml"
+            );
+            return Ok(());
+        };
+        let rhos = [spent_rhos, &[rho]].concat();
+        ensure!(
+            compute_delta(&rhos, self.epsilon)? <= DELTA,
+            "the query would raise the spent epsilon from {:.3} to {:.3}; queries.epsilon in bank.toml is {}",
+            compute_epsilon(spent_rhos)?,
+            compute_epsilon(&rhos)?,
+            self.epsilon
+        );
+        Ok(())
+    }
+}
+
+fn check_epsilon(name: &str, epsilon: f64) -> Result<(), QueryError> {
+    ensure!(
+        (1e-3..=1e3).contains(&epsilon),
+        "{name} is {epsilon}; expected 0.001 to 1000"
+    );
+    Ok(())
+}
+
+fn convert_error(error: opendp::error::Error) -> QueryError {
+    QueryError(format!("the privacy accountant failed: {error}"))
+}
+
+fn compose_costs(rhos: &[f64]) -> Result<opendp::measures::PrivacyProfile, QueryError> {
+    (ZeroConcentratedDivergence.compose(rhos.to_vec()))
+        .and_then(ZeroConcentratedDivergence::convert)
+        .map_err(convert_error)
+}
+
+fn compute_delta(rhos: &[f64], epsilon: f64) -> Result<f64, QueryError> {
+    compose_costs(rhos)?.delta(epsilon).map_err(convert_error)
+}
+
+/// Returns the `epsilon` of answers with the costs `rhos` together.
+pub fn compute_epsilon(rhos: &[f64]) -> Result<f64, QueryError> {
+    compose_costs(rhos)?.epsilon(DELTA).map_err(convert_error)
+}
+
+/// Returns the largest cost, to a relative 1e-7, at which one query has `epsilon`.
+pub fn compute_rho(epsilon: f64) -> Result<f64, QueryError> {
+    check_epsilon("epsilon", epsilon)?;
+    let (mut low, mut high) = (0.0, epsilon);
+    for _ in 0..40 {
+        let middle = (low + high) / 2.0;
+        match compute_delta(&[middle], epsilon)? <= DELTA {
+            true => low = middle,
+            false => high = middle,
+        }
+    }
+    Ok(low)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn policy_refuses_other_kinds_exact_answers_and_an_exceeded_budget() {
+        let rho = compute_rho(DEFAULT_EPSILON).unwrap();
+        let check = |policy: &QueryPolicy, rho, spent: &[f64]| {
+            (policy.check_query(QueryKind::Stats, rho, spent)).map_err(|error| error.0)
+        };
+        let mut policy = QueryPolicy::default();
+        assert!(
+            check(&policy, Some(rho), &[])
+                .unwrap_err()
+                .contains("allow = [\"stats\"]")
+        );
+        policy.allow = vec![QueryKind::Stats];
+        assert!(
+            check(&policy, None, &[])
+                .unwrap_err()
+                .contains("allow_exact")
+        );
+        assert_eq!(check(&policy, Some(rho), &[rho; 42]), Ok(()));
+        assert!(
+            check(&policy, Some(rho), &[rho; 43])
+                .unwrap_err()
+                .contains("queries.epsilon")
+        );
+        assert!(check(&policy, Some(rho), &[f64::NAN]).is_err());
+        assert!(check(&policy, Some(1e3), &[]).is_err());
+    }
+
+    #[test]
+    fn epsilon_and_rho_convert_both_ways() {
+        for epsilon in [1e-3, 1.0, 8.0, 1e3] {
+            let converted = compute_epsilon(&[compute_rho(epsilon).unwrap()]).unwrap();
+            assert!((converted / epsilon - 1.0).abs() < 1e-6, "{converted}");
+        }
+    }
+}
