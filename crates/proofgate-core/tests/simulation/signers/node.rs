@@ -84,6 +84,18 @@ impl Node {
         Some(())
     }
 
+    /// Does what a coordinator does when it opens the signer of a further task. `cluster` is that of the default task.
+    pub fn inherit_orders(&mut self, cluster: &Self) {
+        let records = self
+            .order_record
+            .as_ref()
+            .zip(cluster.order_record.as_ref());
+        if let Some(record) = records.and_then(|(own, cluster)| own.inherit_orders(cluster)) {
+            self.order_record = Some(record.into());
+        }
+        self.crash();
+    }
+
     /// Leaves the signer without an order record, as after an upgrade from release 0.3 or damage to its file.
     pub fn delete_order_record(&mut self) {
         let placeholder = create_signer(self.id, &self.consortium, Record::default());
