@@ -61,6 +61,13 @@ impl Cluster {
         } else {
             own.state
         };
+        // It then also makes the transitions of the others that need no command, and that a mutated snapshot has left due.
+        for other in expected.tasks.values_mut().filter(|_| has_moved) {
+            other.apply(
+                Command::Round(0, RoundCommand::Deadline),
+                &mut Changes::default(),
+            );
+        }
         expected.tasks.insert(task, state);
         assert!(self.state == expected, "isolated_tasks");
     }
