@@ -56,7 +56,13 @@ A model reviewed `20541240` by reading, and found the first six. The first run o
 With the fixes of the first, the second and the fifth reverted, their tests fail. That was not tried for the others.
 
 The simulation of evictions runs two further tasks with real signers, under a leader that forks logs and mutates snapshots. It checks all invariants per task, that a task's commands change no other, and that every public view replays.
-300 seeds passed, and 120 run by default. The simulations of a single honest log and of overload still have one task.
+120 seeds run by default. Seeds 0 to 2,999 showed three more failures, each fixed in the simulation, after which the run went on from there:
+
+- 1068 lost a confirmed order, because the simulated signer of a new task did not inherit the order record. That is the sixth bug above.
+- 2306 saw one task's handover change another. The cluster had made a transition that a mutated snapshot had left due.
+- 2354 counted a newcomer's seal in a round of the earlier committee, which no verifier does.
+
+The simulations of a single honest log and of overload still have one task.
 
 ## Exports and archives
 

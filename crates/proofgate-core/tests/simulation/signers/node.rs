@@ -159,7 +159,15 @@ impl Node {
         oracle.observe_state(state);
         let unsynced = oracle.filter_denial(self.signer.sign_seal(state))?;
         let signed = self.sync_output(unsynced);
-        oracle.record_seal(self.id, signed.statement);
+        // A newcomer's log may lag in a round of the earlier committee, where its signature counts for nothing.
+        let committees = &state.committees;
+        if (committees
+            .get_for_round(signed.statement.round)
+            .find_member(self.id))
+        .is_some()
+        {
+            oracle.record_seal(self.id, signed.statement);
+        }
         self.seal = Some(signed);
         Some(())
     }
