@@ -11,6 +11,8 @@ use proofgate_core::timeouts::RETRY_DELAY;
 use tempfile::NamedTempFile;
 
 const TEMPORARY_PREFIX: &str = ".partial-";
+/// A longer file is synced in steps, so the log's sync waits for one of them and not for all: 64 ms at 125 MiB/s.
+const MAX_UNSYNCED_BYTES: usize = 8 << 20;
 
 /// The bytes of log records, and of folds, that this process has synced for all tasks.
 pub(crate) static SYNCED_LOG_BYTES: AtomicU64 = AtomicU64::new(0);
@@ -19,7 +21,18 @@ pub(crate) static SYNCED_FOLD_BYTES: AtomicU64 = AtomicU64::new(0);
 /// Replaces the file at `path` with `parts`, atomically and durably. Only the owner can read it.
 pub(crate) fn write_durably(path: &Path, parts: &[&[u8]]) -> io::Result<()> {
     let mut file = create_temporary_file(get_parent(path))?;
-    parts.iter().try_for_each(|part| file.write_all(part))?;
+    let mut unsynced_bytes = 0;
+    for chunk in parts
+        .iter()
+        .flat_map(|part| part.chunks(MAX_UNSYNCED_BYTES))
+    {
+        if unsynced_bytes >= MAX_UNSYNCED_BYTES {
+            file.as_file().sync_data()?;
+            unsynced_bytes = 0;
+        }
+        file.write_all(chunk)?;
+        unsynced_bytes += chunk.len();
+    }
     file.as_file().sync_data()?;
     file.persist(path)?;
     sync_parent(path)
