@@ -40,7 +40,22 @@ The times are from the end of the audit to the signature, as medians over the co
 | 2,000,000 | 90, 82, 86 | 25, 20, 23 | 0.32, 0.30, 0.25 | 0.24, 0.24, 0.22 |
 | 20,000,000 | 793, 814, 773 | 137, 120, 95 | 3.4, 3.8, 4.2 | 2.9, 2.9, 3.2 |
 
-The write now falls into the opening of the next round, whose first syncs wait for it.
+The next round still opens within 0.02 s of the certificate.
+
+## On machines
+
+At 3,000 x 20,000,000 on 4-core coordinators, the certificate followed the last body by 4.4 s:
+
+| Step | s |
+|---|--:|
+| The verdict and the batch | 0.2 |
+| The last two folds, which overlap; each writes for 0.46 s | 1.9 |
+| The mask sums: 120 MB into each coordinator and out of it | 1.0 to 1.4 |
+| Unmasking, the audit and the step | 0.5 to 0.6 |
+| Storing the result | 0.1 to 0.2 |
+
+The participants took 0.08 to 0.19 s beside the mask sums. Coordinators peaked at 1.0 to 1.2 GB, and took 2.3 to 3 of their cores in the burst. So the first two rows of the table below are what remains.
+With a site lost, folds fell behind, and the masks of 2,300 late acceptances then took 4 to 11 s more. Summing masks at the verdict would remove that too.
 
 ## Not done
 

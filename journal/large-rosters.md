@@ -62,7 +62,7 @@ A coordinator took 3.1 to 4.8 cores in the burst. Storing the participants took 
 
 | Observation | Cause | Change |
 |---|---|---|
-| Coordinators peaked at 0.9 GB in round 1, and at 1.7 to 2.2 GB with the site lost. They had 1.1 to 1.3 GB until 3 s before the deadline. Then commits took seconds, and the deadline was extended | Probably a snapshot; the logs do not show it. The log took 15 kB per update and not 11, since the evidence grows with the nodes, so it reached the new limit of 197 MB | The limit allows 24 kB beside each commitment, and a compaction is logged. Its gain is not measured |
+| Coordinators peaked at 0.9 GB in round 1, and at 1.7 to 2.2 GB with the site lost. They had 1.1 to 1.3 GB until 3 s before the deadline. Then nothing committed for 2.1, 3.2 and 3.5 s, which stopped the round's clock | Probably a snapshot on each of the three: the gaps follow the jumps of their memory, but no log shows it. The log took 15 kB per update and not 11, since the evidence grows with the nodes, so it reached the new limit of 197 MB | The limit allows 24 kB beside each commitment, and a compaction is logged. Large files are synced every 8 MiB, so a snapshot no longer blocks the log for its whole length. Neither gain is measured |
 | After the loss, one fold of 546 bodies took 8.3 s, and no other ran | About half of them had one holder left, so another site had to read them. Paired sites put all those reads on seven nodes, whose links were full | None. The backlog was gone 10 s before the deadline. A limit on such bodies per fold would let the others pass, but the delayed ones are over 1% of the banks, and a late loss would leave more for the close |
 | Seven folds failed in turn, one for each lost node | A new leader counts silence from its election | None: they took 0.6 s together. Avoiding a whole site after two failures would move all its bodies whenever two nodes are slow |
 | Folds took 1 to 2 s in the burst | Each waits for the slowest of 28 nodes, some of which had no idle core. The calls were not traced | None |

@@ -11,16 +11,16 @@ const COPY_COUNT: f64 = 2.0;
 const PEAK_SHARE: f64 = 0.8 / 30.0;
 
 /// The CPU seconds of one update, and of each of its parameters: on one coordinator, on all holders, on all verifiers.
-const COORDINATOR_CPU: [f64; 2] = [4e-3, 4.5e-9];
-const INGEST_CPU: [f64; 2] = [8e-3, 28e-9];
-const VERIFIER_CPU: [f64; 2] = [3e-3, 5e-9];
+const COORDINATOR_CPU: [f64; 2] = [9e-3, 1.9e-9];
+const INGEST_CPU: [f64; 2] = [14e-3, 25e-9];
+const VERIFIER_CPU: [f64; 2] = [10e-3, 2.3e-9];
 /// The share of a machine's cores that the burst may take.
 const MAX_UTILIZATION: f64 = 0.6;
 /// The cores of an ingest machine, and the bytes of bodies that it receives per second.
 const INGEST_CORES: f64 = 4.0;
-const INGEST_RATE: f64 = 180e6;
+const INGEST_RATE: f64 = 200e6;
 /// A coordinator's memory: alone, per bank beside its commitment, and per parameter.
-const COORDINATOR_BYTES: [f64; 3] = [200e6, 80e3, 50.0];
+const COORDINATOR_BYTES: [f64; 3] = [200e6, 80e3, 45.0];
 
 /// Ingest machines have 4 cores. The figures of one node hold with a site lost.
 #[derive(Serialize)]
