@@ -16,4 +16,4 @@ A node copied each proof out of its body unchecked, and deleted the bodies. If e
 - **Cost.** One hash per retained proof. The masked updates in a kept file are erased first; on a file system that cannot free a range they stay until the round expires.
 - **Test.** `wrong_read_at_the_end_of_a_round_loses_no_proof`.
 
-Since [bodies stay in memory](../bodies-in-memory.md), no proof is copied out of a body file. The tests of the store are now in `crates/proofgate-dataplane/tests/body/{store,eviction,proofs}.rs`.
+Since [bodies stay in memory](../bodies-in-memory.md), no proof is copied out of a body file, and `Header::matches_proof` is removed. The tests of the store are now in `crates/proofgate-dataplane/tests/body/{store,eviction,proofs}.rs`.

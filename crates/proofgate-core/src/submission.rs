@@ -100,22 +100,6 @@ impl Header {
         Ok((commitment, proof))
     }
 
-    /// Returns whether `bytes` are the commitment and the proof, for a reader that lacks the round's parameters.
-    pub fn matches_proof(&self, bytes: &[u8]) -> bool {
-        // A commitment is a version byte and points of 32 bytes. Its digest tells where it ends.
-        let mut hasher = blake3::Hasher::new();
-        let mut rest = bytes;
-        while let Some((part, later)) =
-            rest.split_at_checked(if hasher.count() == 0 { 1 } else { 32 })
-        {
-            if hasher.update(part).finalize() == self.commitment.0 {
-                return Digest::compute(later) == self.proof;
-            }
-            rest = later;
-        }
-        false
-    }
-
     /// Splits `bytes` into the parts of a body, and checks them against their digests.
     pub fn open_body<'a>(
         &self,
