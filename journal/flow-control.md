@@ -92,5 +92,5 @@ The [failure detector](failure-detector.md), the [resumable upload](resumable-up
 1. **Finish before starting.** No link or CPU has priorities, and admission does not see the backlog of folds, which is [what delays receipts](bad-day-runs.md) on real machines.
 2. **Small bodies** are [admitted, but short of their target](small-body-overload.md).
 3. **Thin links** still exceed the checker's limit for a stall.
-4. **The evidence:** each resource at 1.25, 3 and 10 times its capacity on real processes, a full restart under 3,000 banks, 25,000 new seeds, 500 random rounds, and an independent record.
+4. **The evidence:** each resource at 1.25, 3 and 10 times its capacity on real processes, a full restart under 3,000 banks (`workloads/full_restart.toml`), 25,000 new seeds, 500 random rounds, and an independent record.
 5. **Less code.** The replacements were larger than what they replaced. The count of `Duration` constants fell from 236 to about 220.
