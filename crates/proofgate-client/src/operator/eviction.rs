@@ -215,13 +215,7 @@ impl Operator {
             ),
             Request::SignAnnouncement(announcement, certificate, changes) => {
                 let request = SignAnnouncement(*announcement, certificate, changes);
-                Response::Announcement(match self.call_member(member, request).await {
-                    Err(Error::Rejected {
-                        code: Code::Unimplemented,
-                        ..
-                    }) => None,
-                    result => Some(result?),
-                })
+                Response::Announcement(self.call_member(member, request).await?)
             }
             Request::InstallRestart(restart) => {
                 self.call_member(member, InstallRestart(restart)).await?;

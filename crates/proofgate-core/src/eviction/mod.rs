@@ -71,8 +71,7 @@ pub enum Response {
     Report(Report),
     Settlement(SignedSettlement),
     Receipts(Signed<AcceptanceBatch>),
-    /// `None` from a coordinator of a release without this request.
-    Announcement(Option<Signed<Announcement>>),
+    Announcement(Signed<Announcement>),
     Installed,
 }
 

@@ -153,7 +153,7 @@ impl Driver {
 
     pub(super) fn record_announcement(&mut self) -> Result<Step, EvictionError> {
         let signatures = self.select_responses(|response| match response {
-            Response::Announcement(signed) => signed.clone(),
+            Response::Announcement(signed) => Some(signed.clone()),
             _ => None,
         });
         let state = self.get_task_state();

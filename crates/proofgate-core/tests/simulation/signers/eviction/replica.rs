@@ -104,7 +104,7 @@ impl Replica {
                     certificate,
                     changes,
                 );
-                Response::Announcement(Some(signed.unwrap()))
+                Response::Announcement(signed.unwrap())
             }
             Request::InstallRestart(restart) => {
                 let checked = self.run_responder(node, |it| it.check_restart(restart));
