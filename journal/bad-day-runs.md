@@ -99,3 +99,7 @@ No body went to a coordinator, and no alarm was raised. With two pairs of sites,
 adding the bodies takes under 0.03 s of that. So the folds wait for the tunnels and for stolen cores, and a lower priority for uploads was not tried.
 
 Two runs were lost to the script, which also killed the next leader, since the round's clock stops without one.
+
+## The fourth question
+
+What do the later changes to the coordinators' CPU and the delivery gain on these machines, and what is the CPU per update at 80 per second beside release 0.4's? On 32 cores, 0.4 does not finish `real_round_local.toml`.

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use parking_lot::Mutex;
 use tokio::runtime::{Handle, Id};
 
-use crate::{Client, Identity, Proxy};
+use crate::{Client, Identity, Proxy, runtimes::count_bank_threads};
 
 /// One TCP connection moves its send buffer, 4 MB by default, per round trip.
 const CONNECTIONS_PER_PEER: usize = 4;
@@ -20,13 +20,12 @@ pub struct BulkClients {
 }
 
 impl BulkClients {
-    /// Creates the clients of a node. The current runtime has as many workers as its server has threads for banks.
+    /// Creates the clients of a node whose server runs on the current runtime.
     pub fn new(identity: &Identity, proxy: Option<&Proxy>) -> Self {
         Self {
             identity: identity.clone(),
             proxy: proxy.cloned(),
-            clients_per_runtime: CONNECTIONS_PER_PEER
-                .div_ceil(Handle::current().metrics().num_workers()),
+            clients_per_runtime: CONNECTIONS_PER_PEER.div_ceil(count_bank_threads()),
             clients: Mutex::default(),
         }
     }

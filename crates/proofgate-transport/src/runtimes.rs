@@ -27,11 +27,16 @@ pub(crate) struct Runtimes {
 /// Ends the runtimes of banks and handshakes on drop.
 pub(crate) struct RuntimeGuard(Vec<Runtime>);
 
+/// Returns the number of threads for banks of a server on the current runtime.
+pub(crate) fn count_bank_threads() -> usize {
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    core_count.min(THREADS_PER_WORKER * Handle::current().metrics().num_workers())
+}
+
 impl Runtimes {
     pub fn start() -> (Self, RuntimeGuard) {
         let nodes = Handle::current();
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-        let thread_count = core_count.min(THREADS_PER_WORKER * nodes.metrics().num_workers());
+        let thread_count = count_bank_threads();
         let start_runtime = |name: &str, worker_count, on_thread_start: fn()| {
             let runtime = Builder::new_multi_thread()
                 .worker_threads(worker_count)

@@ -1,12 +1,12 @@
 //! Which blobs a bank reads when rounds take compact steps.
 
-use std::collections::BTreeSet;
+use std::{cell::RefCell, collections::BTreeSet};
 
 use proofgate_client::Bank;
 use proofgate_core::{BlobRef, Certificate};
 use proofgate_model::OptimizerKind;
 
-use crate::mock_cluster::Cluster;
+use crate::mock_cluster::{Cluster, wait_until};
 
 /// The model is too large to be inline.
 const DIMENSION: usize = 20_000;
@@ -139,7 +139,7 @@ async fn a_certified_step_that_does_not_give_the_certified_model_is_not_used() {
         .submit(&round, vec![1_i16; DIMENSION])
         .await
         .unwrap();
-    let model = {
+    let state = {
         let mut service = cluster.lock_service();
         service.publish_round();
         let mut certificate = service.certificates.pop().unwrap().statement.clone();
@@ -149,8 +149,18 @@ async fn a_certified_step_that_does_not_give_the_certified_model_is_not_used() {
         let endorsed = service.endorse(certificate.clone());
         service.certificates.push(endorsed.into());
         service.open_round();
-        certificate.state.model
+        certificate.state
     };
-    let expected = [earlier.get_compact_step().unwrap(), model];
-    assert_eq!(join_round(&cluster, &founder).await, expected.into());
+    // The bank then lacks the optimizer state, which it reads in the background.
+    let reads = RefCell::new(join_round(&cluster, &founder).await);
+    wait_until(|| {
+        reads.borrow_mut().extend(cluster.take_blob_reads());
+        reads.borrow().contains(&state.optimizer_state)
+    })
+    .await;
+    let step = earlier.get_compact_step().unwrap();
+    assert_eq!(
+        reads.take(),
+        [step, state.model, state.optimizer_state].into()
+    );
 }

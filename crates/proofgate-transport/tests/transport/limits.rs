@@ -135,7 +135,8 @@ async fn burst_past_the_stream_limit_is_refused_with_a_reason() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+/// A server has two threads for banks per worker.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
 async fn banks_and_bulk_connections_take_turns_on_the_runtimes_of_bank_tasks() {
     let (consortium, server) = start_default_server();
     wait_until(|| server.state.bank_task_runtimes.lock().len() == 2).await;
