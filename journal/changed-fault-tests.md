@@ -288,7 +288,7 @@ A model that had written none of those changes made these edits. They have had n
 | `folds` | `coordinator_names_a_holder_whose_read_hangs_and_keeps_12_jobs` checks `late_nodes`, and that the 13th job, and no earlier one, cancels the first |
 | `deployment` | After its restore, it loses the authority too, and restores again with new certificates for everyone |
 | `overload` | Unchanged. The docs give the figures of real processes beside those of the simulation, and list the overload of small bodies as open |
-| `slow_link_of_the_bank_repeats_little_*` | A third again. The product's budget of repeated bytes is now a third too |
+| `slow_link_of_the_bank_repeats_little_*` | A third again. The product's budget of repeated bytes is now a third too, except for bodies under six blocks, for which a third failed `upload_leaves_a_second_path_*` under load |
 | `operations/support/load.rs` | The deadline is real again. Round time stands still only in a 250 ms interval in which a thread waited for a CPU for a quarter of it, or for a disk, and a bank lacks its receipt. The limit of 10 s of idleness stays for those intervals |
 | The forged decay | Unchanged: `forged_levels_of_one_bank_in_twenty_*` already has its limit of 0.1 again |
 

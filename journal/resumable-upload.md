@@ -22,7 +22,7 @@ The sampler and the lock were outside the simulation.
 | `sender_id` lets a reconnection replace its own call at once | Only the rule on slow turns | A turn's duration doubles, so a bank would wait up to 32 s for its own dead connection |
 
 **The budget.** A bank cannot tell slow paths from its own crowded link, where every move repeats bytes. But the [lease](body-leases.md) now awaits an upload that can finish by the upload limit. So a bank that can is limited to a tenth of its body
-or one block, and in practice moves to the partner at the end of a block. One that cannot, even at twice its rate, may repeat a third of its body. That was half until the limit of its test, which had been raised to match, was restored; every slow path is still left in time. At first it had no limit, and a bank at 80% of the needed rate then started again just before the limit, and repeated 64%. In the unit test, a bank whose own link carries 40,000 bytes/s, a third of what the limit needs, repeats 24% of its body.
+or one block, and in practice moves to the partner at the end of a block. One that cannot, even at twice its rate, may repeat a third of its body. That was half until the limit of its test, which had been raised to match, was restored; every slow path is still left in time. A body of three blocks then stayed on its second slow path on a loaded machine, since two samples cost more than a third of it: 8 of 16 runs failed, eight at a time on two cores. So the budget is at least two blocks, up to half of the body, and none of 16 failed. At first it had no limit, and a bank at 80% of the needed rate then started again just before the limit, and repeated 64%. In the unit test, a bank whose own link carries 40,000 bytes/s, a third of what the limit needs, repeats 24% of its body.
 
 **Wrong guess.** That a node far ahead of the one that answers should always get a second to answer too. The dead node itself is usually over a block ahead of its partner, so each failover would have cost that second. Only queried nodes count.
 

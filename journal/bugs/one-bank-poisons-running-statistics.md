@@ -98,10 +98,10 @@ choose its weights within the default L2 bound, by ten Frank-Wolfe steps per rou
 | Round 9, seed 1 | .008, .008 | .004, .003 | .032, .022 | .043, .002 |
 | Round 9, seed 2 | .009, .010 | .003, .004 | .032, .025 | |
 
-In every cell in which the statistics miss 0.02, the weights miss it too, and their worst loss is the larger one. The [threat model](../../docs/threat-model.md) accepts any bounded update. So a perfect rule for statistics would
-neither reach the target nor lower this worst case, and each stricter rule so far has cost honest banks.
+In every cell in which the statistics miss 0.02, the weights miss it too, and their worst loss is the larger one. The [threat model](../../docs/threat-model.md) accepts any bounded update. So even a perfect rule for statistics would
+not keep that bank's whole harm below 0.02, and each stricter rule so far has cost honest banks.
 
-This does not show that the statistics add nothing. With the layer momentum 0.1 they are the stronger attack, by up to 0.14, and the two attacks were not combined. Slowing the published statistics was not built: it would delay the honest ones in the same first
+**The bug stays open.** A model that checked this argument found it valid for the whole harm, and no proof that forged statistics cannot be limited: the weights were attacked only under plain FedAvg, and two remedies under [What remains](#what-remains) are untried. Nor does it show that the statistics add nothing. With the layer momentum 0.1 they are the stronger attack, by up to 0.14, and the two attacks were not combined. Slowing the published statistics was not built: it would delay the honest ones in the same first
 rounds, in which a raw feature must get from (0, 1) to its true moments at once.
 
 ## Larger rosters

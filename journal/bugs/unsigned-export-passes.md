@@ -11,8 +11,8 @@
 
 **Found by** a model tester. `operator restore` took an export that was cut from five rounds to three, with a revoked bank back in `roster.json`. A second admin approved it with an intact export, which only supplied the model.
 
-**Fix.** A restore needs the manifest's signature by an admin of the new cluster, which is the usual case, since admins keep their keys. Otherwise it needs `--old-consortium`, and verifies the chains, the settings and the roster as `verify-export` does. `approve --export` compares the model, the settings
-and the banks with that export's latest.
+**Fix.** A restore needs the manifest's signature by an admin of the new cluster, which is the usual case, since admins keep their keys. Otherwise it needs `--old-consortium`, and verifies the chains, the settings and the roster as `verify-export` does. `approve --export` plans the restore from its own export,
+and compares every step. It first compared only the model, the settings and the banks, so a hacked admin could still have changed the sizes or a promotion.
 
 **Rejected.** Always demanding the old `consortium.toml` would break every documented restore. Running all of `verify-export` was built first, and one damaged model then blocked the restore of another. Checking only the manifest's hashes stops no one who can edit the manifest.
 

@@ -237,7 +237,7 @@ impl OperatorOptions {
             OperatorCommand::Order(command) => command.run(&operator, &self.client).await,
             OperatorCommand::Propose(options) => options.run(&operator, &self.client).await,
             OperatorCommand::Pending { json } => proposals::print_pending(&operator, json).await,
-            OperatorCommand::Approve(options) => options.run(&operator).await,
+            OperatorCommand::Approve(options) => options.run(&operator, &self.client).await,
             OperatorCommand::Apply(options) => options.run(&operator).await,
             OperatorCommand::Withdraw { proposal } => {
                 proposals::withdraw_approval(&operator, &proposal).await

@@ -30,7 +30,7 @@ const MAX_TARGET_COUNT: usize = 24;
 const CONFIRMING_NODE_COUNT: usize = 2;
 /// The bank's own link may be the slow part of every path, so it leaves only this many that still deliver bytes.
 const MAX_SLOW_PATH_COUNT: u32 = 3;
-/// Those moves repeat this share of the body or one block at most, or a third of the body if that would otherwise be refused.
+/// Those moves repeat this share of the body or one block at most, or a third to a half of the body if that would otherwise be refused.
 const REPEATED_BYTES_DIVISOR: u64 = 10;
 /// The delay between two queries, and before a node that the upload has left is asked again.
 const RETRY_BACKOFF: Backoff =
@@ -213,11 +213,13 @@ impl ResumableUpload {
                     CallHealth::Slow { misses_limit } => {
                         let block_bytes = (BLOCK_BYTES as u64).min(self.body_length / 3);
                         let budget = block_bytes.max(self.body_length / REPEATED_BYTES_DIVISOR);
+                        // Leaving two paths can cost a block each, however short the body is.
+                        let max_bytes = (2 * BLOCK_BYTES as u64)
+                            .clamp(self.body_length / 3, self.body_length / 2);
                         let repeated_bytes = self.repeated_bytes + self.count_lost_bytes(target);
                         (!target.is_fallback && !target.is_slow)
                             && self.slow_path_count < MAX_SLOW_PATH_COUNT
-                            && repeated_bytes
-                                <= budget.max(self.body_length / 3 * u64::from(misses_limit))
+                            && repeated_bytes <= budget.max(max_bytes * u64::from(misses_limit))
                     }
                 }
     }

@@ -49,7 +49,7 @@ pub struct ApproveOptions {
     /// Sign without asking
     #[arg(long)]
     yes: bool,
-    /// Sign a restore although its model, settings or banks are not the latest ones of --export
+    /// Sign a restore although its steps are not those that --export gives
     #[arg(long, requires = "export")]
     accept_differences: bool,
     /// Only add the signature to the file, and open no connection
@@ -104,7 +104,7 @@ impl ProposeOptions {
 }
 
 impl ApproveOptions {
-    pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
+    pub async fn run(self, operator: &Operator, client: &ClientOptions) -> anyhow::Result<()> {
         let (target, name) = (&self.target, self.target.proposal.display().to_string());
         if let Some(approved_count) = self.approved_order_count.filter(|_| self.offline) {
             let mut proposal = read_proposal(&target.proposal)?;
@@ -112,7 +112,7 @@ impl ApproveOptions {
             print_proposal(&proposal, None)?;
             check_approved_count(&proposal, approved_count)?;
             list_own_promotions(&proposal)?;
-            self.confirm_approval(&proposal)?;
+            self.confirm_approval(&proposal, operator, client).await?;
             operator.sign_proposal(&mut proposal)?;
             write_proposal(&target.proposal, &proposal)?;
             return print_line(format_args!(
@@ -143,7 +143,7 @@ impl ApproveOptions {
                 OperationError::UncertifiedModel(round)
             );
         }
-        self.confirm_approval(&proposal)?;
+        self.confirm_approval(&proposal, operator, client).await?;
         operator.sign_proposal(&mut proposal)?;
         match parse_id(&target.proposal) {
             Some(_) => operator.publish_proposal(&proposal).await?,
@@ -161,14 +161,24 @@ impl ApproveOptions {
         }
     }
 
-    fn confirm_approval(&self, proposal: &SignedProposal) -> anyhow::Result<()> {
-        if let Some(path) = self
-            .target
-            .export
-            .as_ref()
-            .filter(|_| !self.accept_differences)
+    async fn confirm_approval(
+        &self,
+        proposal: &SignedProposal,
+        operator: &Operator,
+        client: &ClientOptions,
+    ) -> anyhow::Result<()> {
+        let is_restore = (proposal.operations.iter())
+            .any(|it| matches!(it.split_task().1, Operation::LoadModel { .. }));
+        if let Some(path) = &self.target.export
+            && is_restore
+            && !self.accept_differences
         {
-            let differences = restore::list_differences(path, &proposal.operations)?;
+            ensure!(
+                !self.offline,
+                "--offline cannot compare a restore with --export; check its steps, and pass --accept-differences"
+            );
+            let differences =
+                restore::list_differences(path, &proposal.operations, operator, client).await?;
             ensure!(
                 differences.is_empty(),
                 "nothing is signed, since the proposal differs from {}; have it withdrawn and repeated, or pass --accept-differences:\n- {}",

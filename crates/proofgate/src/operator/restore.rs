@@ -9,8 +9,9 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use proofgate_client::{Error, Operator};
 use proofgate_core::{
-    BankId, BankSizes, BlobRef, OperatorRole, Principal, PublicKey, Role,
+    BankId, BankSizes, OperatorRole, Principal, PublicKey, Role,
     state::{Operation, OperatorChain, OrderedState},
+    text::escape_text,
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::load_consortium;
@@ -25,7 +26,7 @@ use crate::{
     output::print_line,
 };
 
-#[derive(Args)]
+#[derive(Args, Default)]
 pub struct RestoreOptions {
     /// A directory from `operator export` or `audit salvage`, or one in its tasks/
     export: PathBuf,
@@ -65,7 +66,7 @@ impl RestoreOptions {
 
     /// Returns what a restore orders, and which model that is.
     pub(super) async fn plan(
-        mut self,
+        self,
         operator: &Operator,
         client: &ClientOptions,
     ) -> anyhow::Result<(Plan, String)> {
@@ -79,8 +80,18 @@ impl RestoreOptions {
             ),
             None => verify_exporter(&self.export, &ordered),
         };
-        let mut point = (verified.and_then(|()| read_restore_point(&self.export, self.round)))
+        let point = (verified.and_then(|()| read_restore_point(&self.export, self.round)))
             .with_context(|| format!("cannot restore from {}", self.export.display()))?;
+        self.plan_point(point, operator, client).await
+    }
+
+    async fn plan_point(
+        mut self,
+        mut point: RestorePoint,
+        operator: &Operator,
+        client: &ClientOptions,
+    ) -> anyhow::Result<(Plan, String)> {
+        let ordered = operator.get_ordered_state().await?;
         for point in [&point].into_iter().chain(&point.tasks) {
             let task = point.chain.find_task();
             let subject = task.map_or("the export".into(), |it| format!("the task {}", it.name));
@@ -276,48 +287,48 @@ impl RestoreOptions {
     }
 }
 
-/// Lists where `operations`, if they are a restore, differ from the export at `path`. A further revocation is no difference.
-pub(super) fn list_differences(
+/// Lists where the restore `proposed` differs from that of the export at `path`. A further revocation is no difference.
+pub(super) async fn list_differences(
     path: &Path,
-    operations: &[Operation],
+    proposed: &[Operation],
+    operator: &Operator,
+    client: &ClientOptions,
 ) -> anyhow::Result<Vec<String>> {
-    let steps = Vec::from_iter(operations.iter().map(|operation| match operation {
-        Operation::ForTask(scoped) => (Some(&scoped.task.name), &scoped.operation),
-        operation => (None, operation),
-    }));
-    if !steps
-        .iter()
-        .any(|it| matches!(it.1, Operation::LoadModel { .. }))
-    {
-        return Ok(Vec::new());
-    }
-    let (root, mut differences) = (read_restore_point(path, None)?, Vec::new());
-    for (number, (task, operation)) in (1..).zip(steps) {
-        let mut points = [&root].into_iter().chain(&root.tasks);
-        let point = points.find(|it| it.chain.find_task().map(|it| &it.name) == task);
-        let found = match (point, operation) {
-            (None, _) => vec!["the export lacks its task".into()],
-            (Some(point), Operation::LoadModel { state, .. }) => {
-                let latest = (point.files.as_ref())
-                    .map(|files| files.each_ref().map(|it| BlobRef::compute(it)));
-                let is_other = latest != Some(state.list_blobs());
-                Vec::from_iter(
-                    is_other.then(|| format!("the export ends with {}", point.description)),
-                )
-            }
-            (Some(point), Operation::Configure(settings)) => {
-                describe_differences(&point.settings, settings)?
-            }
-            (Some(point), Operation::Enroll(banks)) => {
-                let is_unknown = |&&(bank, key): &&_| point.roster.find_bank(bank, key).is_none();
-                let describe = |(bank, _): &(BankId, _)| {
-                    format!("in the export, bank {bank} is revoked, or lacks this key")
-                };
-                banks.iter().filter(is_unknown).map(describe).collect()
-            }
-            _ => Vec::new(),
+    let point = read_restore_point(path, None)?;
+    let revoked = proposed.iter().flat_map(|operation| match operation {
+        Operation::Revoke(principal) if principal.role != Role::Bank => vec![*principal],
+        Operation::RevokeKeys(keys) => (point.roster.list_keys())
+            .filter_map(|(bank, key)| keys.contains(&key).then_some(bank.into()))
+            .collect(),
+        _ => Vec::new(),
+    });
+    let options = RestoreOptions {
+        export: path.into(),
+        revoked: revoked.collect(),
+        accept_gaps: true,
+        ..RestoreOptions::default()
+    };
+    let own = options
+        .plan_point(point, operator, client)
+        .await?
+        .0
+        .operations;
+    // Each restore gives a task a new id.
+    let list_absent = |steps: &[Operation], others: &[Operation], owner: &str| {
+        let is_absent = |step: &&Operation| {
+            let (task, operation) = step.split_task();
+            !(others.iter().map(Operation::split_task))
+                .any(|it| it.1 == operation && it.0.map(|it| &it.name) == task.map(|it| &it.name))
         };
-        differences.extend(found.iter().map(|it| format!("step {number}: {it}")));
+        let describe =
+            |it: &Operation| format!("only {owner}: {:.160}", escape_text(&it.to_string()));
+        Vec::from_iter(steps.iter().filter(is_absent).map(describe))
+    };
+    let mut differences = list_absent(proposed, &own, "the proposal");
+    differences.extend(list_absent(&own, proposed, "the export"));
+    let [first, second] = [proposed, &own].map(|steps| steps.iter().map(|it| it.split_task().1));
+    if differences.is_empty() && first.ne(second) {
+        differences.push("the order or the number of the steps".into());
     }
     Ok(differences)
 }

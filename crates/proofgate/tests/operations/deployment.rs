@@ -295,11 +295,19 @@ impl Deployment {
         let approve =
             "proofgate operator approve ../operator-1/stale --export ../operator-1/export --yes";
         for expected in [
-            "the export ends with round 1",
-            "bank 9 is revoked, or lacks this key",
+            "only the proposal: load model",
+            "only the export: continue model",
+            "only the proposal: enroll 2 banks",
         ] {
             approver.expect_error(approve, expected);
         }
+        operator.run_script(
+            "proofgate operator propose restore export --revoke ingest-9 --output later",
+        );
+        approver.expect_error(
+            &approve.replace("stale", "later").replace("--yes", ""),
+            "add --yes",
+        );
         let export = operator.read_json("cat export/certificates.json");
         let model = &export["certificates"][0]["statement"]["state"]["model"];
         approver.run_script("rm -rf export");
