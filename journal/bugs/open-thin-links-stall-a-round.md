@@ -34,14 +34,16 @@ Times from the deadline to the certificate, for eight banks, four coordinators a
 ## Open
 
 With the [one failure detector](../failure-detector.md#measurements), one run of `workloads/thin_links.toml` had one leader and every bank, and ended 135 s after its deadline. Its longest stall, 62 s, exceeds the checker's limit of 46 s.
+A later run took 119 s, with a stall of 49.8 s from the deadline to the first answer. The bodies and their copies need 42 s on those links, and all eight share them from the start, so none is complete earlier. A fold then moves a sum per pair of sites to each
+coordinator, at 7.5 s each. Meeting the limit needs uploads in series, and a priority for folds on the link.
 
 Full links caused 9 to 12 elections per round at 6 Mbit/s. The lease now [follows the measured delays](../raft-timers.md), but a leader that measures as slow still resigns: once in a run of `workloads/thin_links.toml`. Each new leader had the submissions verified again, and started the fold again.
 
 That part is fixed: the evidence is in the log, and a new leader [continues the running folds](../pipelined-folds.md), which have no timeout any more. The three fixes of folds in the table above are gone with it. The runs at 6 and 10 Mbit/s
 were not repeated.
 
-In one of these runs, banks that had moved between congested nodes raised `unreachable_from_banks`. A bank names each node whose status is over 1 s late, and the queue of a full link can be longer
-(`stall_reports::known_issue_node_behind_a_full_link_*`). No fix was tried.
+A bank names each node whose status is over 1 s late, which raised a false `unreachable_from_banks`. The named node is now asked whether that bank's handshake or call has arrived (`stall_reports::node_behind_a_full_link_*`).
+No run on full links has raised it since, but [two on starved ingest nodes](../flow-control.md#the-overload-matrix) have.
 
 **Tests.** The fixes have `folding::slow_fold_is_never_restarted`, `folding::new_leader_continues_the_folds_of_the_previous_one`,
 `folds::verdicts_and_a_running_fold_outlive_their_leader`, `finalization::mask_sums_are_prefetched_only_for_a_set_that_may_be_final`, `recovery::bulk_call_times_out_only_once_the_link_is_idle` and `fetch_state::tests`.
