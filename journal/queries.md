@@ -110,3 +110,42 @@ Measured per sample on one core, 20,000 samples each:
 
 Both have the exact sampler of Canonne, Kamath and Steinke. OpenDP's default features take randomness from OpenSSL, which `deny.toml` bans. Without them it reads `rand::thread_rng` of `rand` 0.7, and its documentation calls that "non-secure". That generator is ChaCha20, seeded and reseeded by
 the operating system, and of the same kind as the one behind this project's masks. The Python package refuses to run after a fork.
+
+## Bins of the scores
+
+Each bin has its own noise, and an empty one adds only that. The first version had 200 bins over log-odds of ±30, and took every bin as a tie. Without noise, that missed the PR-AUC of scores with a very small spread by 0.0056. Now the labels count as evenly mixed within a bin,
+unless it has over twice the records of its two neighbors. The range now grows with the number of bins.
+
+The table has the root mean square error over 60 queries with `epsilon = 1`, for four banks with `min_participants = 2` and 2% positives. Both pooled areas were inside their intervals in 55 to 60 of them. The intervals are three to ten times the error at 48 bins, since they cover every order within a bin.
+
+| Bins | ROC-AUC, 60,000 records | PR-AUC | ROC-AUC, 600,000 | PR-AUC |
+|--:|--:|--:|--:|--:|
+| 24 | 0.011 | 0.039 | 0.0063 | 0.017 |
+| **48** | 0.019 | 0.052 | 0.0033 | 0.011 |
+| 96 | 0.026 | 0.069 | 0.0031 | 0.012 |
+| 200 | 0.042 | 0.079 | 0.0044 | 0.016 |
+
+## Speed
+
+A development build, with the cluster and all banks on four cores of a loaded machine. The query has noise, two numeric columns, one with quantiles from 0.01 to 1e10, and one of texts. Three of four banks have 1,000 rows and answer first. Ranges are of three runs.
+
+| The fourth bank's data | Its answer, to the receipt, s | The whole command, s |
+|---|--:|--:|
+| pandas, 1,000 rows | 0.12–0.13 | 0.8–0.9 |
+| pandas, 1,000,000 rows | 0.41–0.54 | 1.1–1.3 |
+| Polars, 1,000,000 rows | 0.42–0.58 | 1.2–1.3 |
+| pandas, 10,000,000 rows | 3.2–3.6 | 3.9–4.3 |
+| `proofgate answer`, 1,000 rows | 0.24–0.27 | 1.0 |
+| `proofgate answer`, 1,000,000 rows | 0.65–0.97 | 1.4–1.7 |
+
+The first query took 2.6 s, since it creates the task. An exact evaluation of 1,000,000 scores took 0.9 s, and gave a PR-AUC of 0.1810 where scikit-learn has 0.1810.
+
+Median seconds per `sum_vectors` in sequence, with three digits per value:
+
+| Dimension | Values | Noise | 4 banks | 30 banks |
+|--:|--:|---|--:|--:|
+| 8,192 | 2,000 | No | 0.47 | 0.65 |
+| 65,536 | 20,000 | No | 0.66 | 1.38 |
+| 65,536 | 20,000 | Yes | 0.73 | 2.01 |
+
+With four banks and 1 kB of parameters, the median of the first 50 of 300 queries was 0.45 s, and that of the last 50 was 0.47 s.

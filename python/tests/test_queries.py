@@ -1,5 +1,6 @@
 import json
 import re
+import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from xml.etree import ElementTree
@@ -8,6 +9,7 @@ import numpy as np
 import pooled_statistics
 import proofgate
 import pytest
+from local_cluster import BINARY
 from sklearn.metrics import average_precision_score, roc_auc_score
 
 GUIDE = (Path(__file__).parents[2] / "docs" / "queries.md").read_text()
@@ -67,12 +69,22 @@ def test_exact_answers_match_the_pooled_data_and_bad_data_is_named(create_cluste
 
     cluster.operate("promote", 0, "--tag", "candidate")
     asking = pool.submit(cluster.operate, "evaluate", "--tag=candidate", "--exact", "--json")
-    for bank, dataframe in zip(banks, transfers, strict=True):
+    for bank, dataframe in zip(banks[:2], transfers, strict=False):
         query = bank.await_query()
         own_scores = pooled_statistics.predict_probabilities(query.model, dataframe["amount"])
         with pytest.raises(proofgate.QueryError, match="apply the sigmoid"):
             query.report_scores(dataframe["is_fraud"], own_scores + 1)
         query.report_scores(dataframe["is_fraud"], own_scores)
+    own_scores = pooled_statistics.predict_probabilities(query.model, transfers[2]["amount"])
+    rows = np.column_stack([own_scores, transfers[2]["is_fraud"]])
+    np.savetxt(tmp_path / "scores.csv", rows, delimiter=",", header="score,label", comments="")
+    config = ["--config", cluster.get_bank_config(3)]
+    download = [BINARY, "model", "get", "--tag=candidate", "--output=candidate", *config]
+    subprocess.run(download, cwd=tmp_path, check=True)
+    command = [BINARY, "answer", "scores.csv", *config, "--model"]
+    refused = subprocess.run([*command, "spec.toml"], cwd=tmp_path, capture_output=True, text=True)
+    assert f"evaluates model {query.model.hash}, but --model is" in refused.stderr
+    subprocess.run([*command, "candidate"], cwd=tmp_path, check=True)
     curves = json.loads(asking.result())["curves"]
     for name, compute in [("roc_auc", roc_auc_score), ("pr_auc", average_precision_score)]:
         assert curves[name]["value"] == pytest.approx(
@@ -82,6 +94,12 @@ def test_exact_answers_match_the_pooled_data_and_bad_data_is_named(create_cluste
     task = proofgate.QueryTask(cluster.directory / "operator" / "operator.toml")
     options = {"max_value": 2**62, "sensitivity": 1, "parameters": {"shift": 60}, "exact": True}
     asking = pool.submit(task.sum_vectors, 2, **options)
+    (ledger_path,) = cluster.get_bank_config(1).parent.glob("state/bank-1.queries.json")
+    ledger = ledger_path.read_bytes()
+    ledger_path.write_bytes(ledger[:-1])
+    with pytest.raises(proofgate.ConfigurationError, match="bank-1.queries.json"):
+        banks[0].await_query().answer_vector([0, 0], sensitivity=1)
+    ledger_path.write_bytes(ledger)
     for bank in banks:
         query = bank.await_query()
         with pytest.raises(proofgate.QueryError, match="dtype float64"):

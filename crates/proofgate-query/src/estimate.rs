@@ -37,18 +37,35 @@ impl Estimate {
 }
 
 impl fmt::Display for Estimate {
-    /// Writes nine significant digits of an exact value, and four of one with an interval.
+    /// Writes nine significant digits of an exact value, and otherwise as many as show three of the interval's width.
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let round = |value: f64, digit_count: i32| {
-            let decimal_count =
-                (f64::from(digit_count - 1) - value.abs().log10().floor()).min(20.0);
-            let text = format!("{value:.*}", decimal_count as usize);
-            text.parse().unwrap_or(value) + 0.0
+        let is_exact = self.low == self.high;
+        let (magnitude, digit_count) = match is_exact {
+            true => (self.value.abs(), 9.0),
+            false => (self.high - self.low, 3.0),
         };
-        if self.low == self.high {
-            return write!(formatter, "{}", round(self.value, 9));
+        let decimal_count = (digit_count - 1.0 - magnitude.log10().floor()).min(30.0) as usize;
+        let round = |value| format!("{value:.decimal_count$}").parse().unwrap_or(value) + 0.0;
+        let Self { value, low, high } = self.map(round);
+        match is_exact {
+            true => write!(formatter, "{value}"),
+            false => write!(formatter, "{value} ({low} to {high})"),
         }
-        let Self { value, low, high } = self.map(|value| round(value, 4));
-        write!(formatter, "{value} ({low} to {high})")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn narrow_interval_keeps_its_digits() {
+        let format = |value, deviation| Estimate::from_deviation(value, deviation).to_string();
+        assert_eq!(
+            format(53.492_097_7, 0.002),
+            "53.4921 (53.48818 to 53.49602)"
+        );
+        assert_eq!(format(1_234_567_890_123.0, 0.0), "1234567890123");
+        assert_eq!(format(-0.0, 0.0), "0");
     }
 }

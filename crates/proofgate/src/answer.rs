@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use csv::{ReaderBuilder, Trim};
 use proofgate_client::{Bank, QUERY_TASK_NAME};
-use proofgate_core::Digest;
+use proofgate_core::BlobRef;
 use proofgate_query::{Answer, Column, Subject};
 
 use crate::{client_options::ClientOptions, files::read_bytes, output::print_line};
@@ -70,7 +70,7 @@ impl AnswerOptions {
     pub async fn run(self) -> anyhow::Result<()> {
         let csv = read_bytes(&self.data)?;
         let model = self.model.as_deref().map(read_bytes).transpose()?;
-        let model_hash = model.map(|bytes| Digest::compute(&bytes).to_string());
+        let model_hash = model.map(|bytes| BlobRef::compute(&bytes).hash.to_string());
         let bank = Bank::open(&self.client.apply_bank_default().load_config()?)?;
         let task = self.client.task.as_deref().unwrap_or(QUERY_TASK_NAME);
         let (bank, mut min_round) = (bank.await_query_task(task).await?, 1);
