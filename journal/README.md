@@ -109,7 +109,7 @@ their time; [docs/](../docs) has the current ones.
 | [keys-in-tokens.md](keys-in-tokens.md) | How keys stay in a PKCS#11 token |
 | [salvage.md](salvage.md) | How to read old and damaged directories offline |
 | [deployment.md](deployment.md) | How the alert rules, the dashboard and the chart are checked |
-| [tasks.md](tasks.md) | How one cluster will train several models |
+| [tasks.md](tasks.md) | How one cluster trains several models |
 | [review-of-the-durability-fixes.md](review-of-the-durability-fixes.md) | What a model review of the salvage, the signer and the prover found |
 | [checked-folds.md](checked-folds.md) | Why a receipt depends on no body and on no single site |
 | [pipelined-folds.md](pipelined-folds.md) | How folds overlap, and how they are paced |
@@ -123,3 +123,9 @@ their time; [docs/](../docs) has the current ones.
 | [archive.md](archive.md) | How every round is kept, and restored under the same authority |
 | [bodies-in-memory.md](bodies-in-memory.md) | How bodies stay off the disk, and what an upload costs |
 | [small-body-overload.md](small-body-overload.md) | What thousands of small updates do to saturated cores |
+| [unequal-nodes.md](unequal-nodes.md) | How uploads move to nodes with capacity, and why sites form pairs |
+| [balanced-delivery.md](balanced-delivery.md) | Which machine limits the delivery of the next model |
+| [coordinator-cpu.md](coordinator-cpu.md) | What masks, threads and log entries cost a coordinator |
+| [closing-writes.md](closing-writes.md) | Which writes a certificate waits for |
+| [scale-runs.md](scale-runs.md) | What 12,000 banks and 20,000,000 parameters take on machines |
+| [queries.md](queries.md) | How a query is a round, and why its noise hides a record |

@@ -103,3 +103,27 @@ Two runs were lost to the script, which also killed the next leader, since the r
 ## The fourth question
 
 What do the later changes to the coordinators' CPU and the delivery gain on these machines, and what is the CPU per update at 80 per second beside release 0.4's? On 32 cores, 0.4 does not finish `real_round_local.toml`.
+
+These hosts were busy again: the coordinators' machines lost 0.2 to 1.7 cores, and had 0.2 to 0.9 idle. The runs are in their order, on the same machines. Release 0.4 has today's simulator options and LTO across crates, which the other two builds lack.
+
+| Build | Condition | Receipt p99, s | Turnaround, s | CPU per update, ms: ingest + coordinators + verifiers |
+|---|---|--:|--:|--:|
+| `c67618df` | First round; **invalid** | 5.0 | 3.9 | 96 + 78 + 19 |
+| | Second round | 4.5 | 4.2 | 84 + 74 + 18 = **175** |
+| | The leader's site is lost | 8.8 | **6.1** | 86 + 77 + 18 |
+| 0.4 | First round | 23.0 | 14.6 | 86 + 81 + 19 |
+| | Second round | 14.3 | 14.1 | 86 + 76 + 21 = **183** |
+| That of the third question | First round | 6.5 | 4.8 | 107 + 89 + 21 |
+| | The leader's site is lost | 9.7 | 6.0 | 98 + 88 + 23 |
+| `c67618df` | First round | 9.0 | 5.2 | 99 + 87 + 22 |
+| | The leader's site is lost; **invalid** | 8.9 | | 96 + 80 + 22 |
+
+The CPU time is that of the nodes' processes from the first upload until 8 s after the deadline.
+
+- **The CPU per update is that of 0.4, and the target was 0.4 times.** What the disks no longer cost, the second site's sums and the more frequent folds do; 0.4 was behind with its folds, and so ran few. No profile confirms that division.
+- The hosts matter more than the later changes: one build took 127 ms on the earlier machines and 208 ms on these. The two builds cannot be told apart here, nor could the delivery's faster ramp.
+- In each invalid round, one machine for banks lost 5 of its 8 cores, and its banks started up to 5 and 16 s late. In the first, 11 of them were `late`. The checker blames the service for three, since they had also waited 1.6 s for the round.
+  In the second, five banks that sent 3 to 4 s after the deadline had no recorded answer when the service was stopped, 13 s later. Whether their machine or the service caused that is not known.
+- The leader resigned as slow once in each of two runs, without a fault. No disk was scanned for plain updates in any run of the last three questions.
+
+What to try next: folds outside the burst cost as much as those in it, for a sixth of the bodies. Pairs of sites dissolve when copies lag by 0.1 s, which is when folds should be cheapest. And a machine with a coordinator gets as many copies as one with a verifier.

@@ -279,7 +279,7 @@ The scripts that reproduce earlier bugs through raw gRPC were run as copies that
 
 ## Made strict again
 
-A model that had written none of those changes made these edits. They have had no independent check.
+A model that had written none of those changes made these edits. The next section checks them.
 
 | Test | Edit |
 |---|---|
@@ -293,3 +293,32 @@ A model that had written none of those changes made these edits. They have had n
 | The forged decay | Unchanged: `forged_levels_of_one_bank_in_twenty_*` already has its limit of 0.1 again |
 
 `compact_step.rs` now orders the block code through the library, since `operator configure` refuses it. Its assertions are the same.
+
+## The changes from `9bc118fd` to `b3f2658a`
+
+A model that wrote none of the changes read the diff of every changed Rust and Python test, and ran nothing. No test was deleted, and no fault test's limit, timing or seed changed.
+
+| Test | Commit | Verdict |
+|---|---|---|
+| The three of `lost_bodies` | `543db74b` | **Stricter than proposed.** The wait is gone, and "does not need this body" counts only with a new holder in the log |
+| `unknown_keys`, `growth`, `false_backlogs`, `deployment`, the test of `retention` | `543db74b` | **As proposed** |
+| `folds` | `543db74b` | **As proposed.** It checks `late_nodes`, that 12 jobs stay, and that the 13th ends the first |
+| `slow_link_of_the_bank_repeats_little_*` | `543db74b` | **As strict as at first:** a third |
+| `operations/support/load.rs` | `543db74b` | **Stricter, but not as strict as at first.** Round time still stops if any thread of the test's process or its descendants is delayed. That includes the clusters of other tests, so in a parallel run on few cores the deadline is seldom real, and the limit of 10 s of idleness is what remains |
+| `overload::throughput_holds_*`, `slow_site_costs_*` | `8b28df2c` | **As strict.** The simulated nodes now refer uploads, as real ones do. The limits are unchanged |
+| `node_behind_a_full_link_is_not_reported_*` | `e4e502a3` | **Stricter.** It was an expected failure |
+| `small_bodies_wait_for_slow_verifiers_*` | `8559fba9` | **As strict.** Its idle load has a commit time, since 0 now means no sample. A new test covers 0 |
+| `entries_of_large_bodies_are_further_apart_*` | `3a9f1196` | **Changed with the design.** The least interval is 12 ms instead of 6 |
+| `banks_and_nodes_install_the_renewals_*` | `bc782cab` | **Stricter.** One command must install the renewal, instead of any number |
+| `the_model_is_the_exact_sum_*` | `f7bc8928` | **Stricter.** It also salvages and restarts from the record of a step. It kills the nodes; no test drops unsynced writes while only the record exists |
+| The simulation of evictions | `39c2d29f` | **As strict.** Runs without tasks draw the same numbers. Only runs with tasks and a change of the committee accept lost rounds |
+| The restores in `archive`, `export`, `replacement`, `salvage` and `task_faults` | `b58c4e14` | **Stricter.** They now verify the export, for which they name the old `consortium.toml`. `deployment` covers a restore without it |
+| The simulation's oracle of seals | `c127b51b` | **A correction.** It counted a newcomer's signature toward the majority of an earlier committee, which no signer does |
+| `isolated_tasks` in `support/cluster.rs` | `d8c1703a` | **Slightly weaker, and right.** After a handover, the other tasks may make the transitions that were due. Any other change still fails |
+| A simulated task's signer | `603d7284` | **A correction.** It inherits the order record as a coordinator's does. The invariants are unchanged |
+| `a_certified_step_that_does_not_give_*` | `e07f0456` | **As strict.** It awaits the background read of the optimizer state, and still compares the whole set of reads |
+| `banks_and_bulk_connections_take_turns_*` | `e07f0456` | **As strict.** One worker now gives the two threads that it checks |
+| `upload_leaves_a_second_path_that_is_too_slow` | `b3f2658a` | **Unchanged.** It failed after `543db74b`, and the product was fixed: a body of under six blocks may repeat two blocks, up to half of it |
+| `archive`'s `has_metric` | `66dbbf5b` | **As strict** for the default task. A further task's series may be absent at first |
+
+The other changed tests only gain cases, or follow a new field or signature. The files in `workloads/` were not compared.

@@ -46,3 +46,18 @@ and so every model with a vector of ones or a matrix. The declaration is the onl
 
 The aim of a smaller package was missed. The ranks' agreement, the tolerances of a PEFT base and the check of Keras 2's numbers are deleted, but labels, the check for stale weights and Flower's own arrays are new: 3,507 lines of Python became 3,648.
 The inferences above are what could still go, at the price of breaking ordinary programs.
+
+## The check of the arguments that no fix exists
+
+A model that wrote none of them read each, and ran nothing.
+
+| Argument | Verdict |
+|---|---|
+| Arrays computed from an earlier model | **Valid.** Both programs make the same calls with the same bytes, and one is right. Asking the caller to name its base would not help, since it would name the round's |
+| Swapped Keras layers, with a model file of 0.4 | **Valid.** The file has nothing that shows the operator's order |
+| The same in a Flower client | **Not valid.** The three cases are limits of this hook. `run_client` could import Keras itself when the model has labels, record layers in a global instead of a `ContextVar`, and wrap `Variable.assign`. They are rare, but open |
+| The same for two unnamed branches with equal inputs and activation | **No argument is given.** Their consumers could often tell them apart |
+| A table or a variance under another name in a file, a dict or a list | **Valid.** The bytes equal those of a layer that must be accepted. For a module's buffer it is a matter of cost, and the rounding toward zero removes the NaN |
+| Undeclared clones | **Valid** for the file and for the norm. A bank whose module ties them could still name the missing declaration |
+| The block code after an upgrade without `resume` | **A cost, not an impossibility,** as its author says. It stays open |
+| A PEFT base's statistics after a restart from a checkpoint | **Not an impossibility.** The model file could record a digest of the base's statistics, and `lora_alpha`. It stays open |

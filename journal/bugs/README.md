@@ -26,6 +26,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [Open: a lying leader can close early, leave banks out and stall](open-lying-leader-leaves-banks-out.md)
 - [A proof does not show that training ran](open-no-proof-of-training.md)
 - [Open: a lying leader can apply a refused order](open-refused-order-is-applied.md)
+- [Open: seven of 10,500 new seeds fail the simulations of signers](open-simulation-seeds.md)
 - [Open: a site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
 - [A round may not end if every site's link is too thin](open-thin-links-stall-a-round.md)
 - [Unexplained observations](open-unexplained-observations.md)
@@ -85,6 +86,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [A cut-off or evicted coordinator held banks' polls for 30 s](cut-off-coordinator-holds-polls.md)
 - [Python aborted at its exit while a daemon thread was in `submit`](daemon-thread-aborts-the-exit.md)
 - [A replacement completed with a newcomer that had died](dead-newcomer-takes-a-seat.md)
+- [One dead upload raised `round_stalled`](dead-upload-raises-an-alarm.md)
 - [Deadline seen too late](deadline-seen-too-late.md)
 - [A coordinator whose data directory was deleted kept voting](deleted-log-takes-writes.md)
 - [`doctor` failed for a bank that reaches only coordinators](doctor-false-error-for-ingest-nodes.md)

@@ -157,3 +157,19 @@ What holds is narrower: the running statistics of a single round cannot separate
    A needs about `s`, and `S / 20` mutes the channel.
 
 A rule that also uses the weights, two rounds with different `v`, or a stated `r` is not covered.
+
+## The check of that argument
+
+A model that wrote none of this read the argument and `hostile_statistics.py --weights`, and ran nothing.
+
+**Valid:** the attack through the weights is a concrete one within the bound, so under plain FedAvg no rule for statistics keeps the *total* loss from one bank of 20 below 0.02. The two worlds of one round are also indistinguishable, as stated.
+
+**Not shown:** that no fix of this bug exists.
+
+- The target concerns the loss that forged statistics cause. A second attack does not bound that.
+- "Nor lower this worst case" needs the combined attack, which was not run. A bank can do both, so a better rule may lower the worst case.
+- The statistics are the stronger attack in 4 of the 7 cells in which they miss 0.02, by up to 0.14.
+- The weights were attacked under FedAvg, and the default is FedAvgM with a warm-up. There are two seeds.
+- Two remedies under "What remains" were neither built nor refuted, and removing the exception for rare features did cut the loss.
+
+So the bug has a real attempt and stays open.
