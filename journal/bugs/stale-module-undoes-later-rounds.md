@@ -6,7 +6,9 @@
 
 **Cause:** `submit` subtracted the round's model from whatever it was given.
 
-**Fix:** `load_into` records the model's hash for each trained PyTorch parameter, its storage, each Keras variable and each array of a dict; so does reading an array of the model. `submit` refuses a tensor whose last load was of another model. Copies have no such link, so they are refused if the bank has read other models, and the process has never read this one. After round 1, any weights are also refused if the process has read no model at all, as after a restart from a checkpoint.
+**Fix:** `load_into` records the model's hash for each trained PyTorch parameter, its storage, each Keras variable and each array of a dict; so does reading an array of the model. `submit` refuses a tensor whose last load was of another model. Copies have no such link, so they are refused if the bank has read other models, and the process has never read this one. After round 1, a module is also refused if the process has read no model at all, as after a restart from a checkpoint.
+
+**Open:** a plain dict passes in a process that has read no model. `6ac300f9` refused it, which was undone: it broke programs of release 0.4 that get the model in another process, or compute their arrays without it.
 
 **Failed attempt:** a record per module, with the last load found by shared memory. A load through a temporary wrapper was forgotten with the wrapper, so a right module was refused. The search also took time for each module of the process.
 

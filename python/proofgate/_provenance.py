@@ -27,21 +27,19 @@ def record_read(bank_key: str | None, model_hash: str) -> None:
         _last_read_hashes[bank_key] = model_hash
 
 
-def check_model_was_read(bank_key: str | None, model_hash: str, is_initial: bool) -> None:
-    """Fail if the bank has read other models only, or none.
+def check_model_was_read(bank_key: str | None, model_hash: str, requires_read: bool) -> None:
+    """Fail if the bank has read other models only, or with `requires_read` if it has read none.
 
-    This covers the copies of weights, which nothing links to a load. The operator may have passed
-    on the initial model in another way.
+    This covers the copies of weights, which nothing links to a load.
     """
     if model_hash in _read_hashes:
         return
     if bank_key in _last_read_hashes:
         check_base_hash(_last_read_hashes[bank_key], model_hash)
-    if not is_initial:
+    if requires_read:
         raise InvalidTensorError(
             f"this round trains model {model_hash:.16}, which this process has never loaded, so the"
-            " weights would undo other rounds; call its load_into, or read its arrays, and train"
-            " again"
+            " weights would undo other rounds; call its load_into, and train again"
         )
 
 

@@ -72,6 +72,11 @@ def is_torch_module(value: object) -> bool:
     return torch is not None and isinstance(value, torch.nn.Module)
 
 
+def is_module_state(weights: Any) -> bool:
+    """Return True for a PyTorch module, its `state_dict()` and a Keras model."""
+    return is_torch_module(weights) or is_keras_model(weights) or hasattr(weights, "_metadata")
+
+
 def list_positions(count: int) -> list[str]:
     """Return the names that Flower gives to the arrays of a list."""
     return [str(index) for index in range(count)]

@@ -16,7 +16,7 @@ from proofgate._matching import Matcher
 from proofgate._names import list_patterns, matches_pattern
 from proofgate._precision import parse_dtype
 from proofgate._provenance import check_base_hash, check_model_was_read, record_owner, record_read
-from proofgate._sources import find_ties, list_positions, read_source
+from proofgate._sources import find_ties, is_module_state, list_positions, read_source
 from proofgate._submitting import encode_trained
 from proofgate._tensors import (
     EncodedTensor,
@@ -143,8 +143,9 @@ class Model(Mapping[str, NDArray[Any]]):
             return encode_trained(self._matcher, [], [], weights, dtype_name)
         if isinstance(weights, Model):
             check_base_hash(weights.hash, self.hash)
+        # A module can have the initial model from the operator, and arrays can be computed anew.
         is_initial = self._origin is None or self._origin.ended_round == 0
-        check_model_was_read(self._bank_key, self.hash, is_initial)
+        check_model_was_read(self._bank_key, self.hash, not is_initial and is_module_state(weights))
         own_loads = list(self._loads.values())
         bank_loads = list_bank_loads(self._bank_key, self.hash, own_loads)
         return encode_trained(self._matcher, own_loads, bank_loads, weights, dtype_name)

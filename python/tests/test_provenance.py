@@ -67,12 +67,7 @@ def test_a_module_of_an_earlier_round_is_refused_in_another_dtype(create_model):
 
 def test_a_module_that_was_never_loaded_is_refused(create_model):
     model, network = create_model(create_network()), create_network()
-    for weights in (
-        network,
-        network.state_dict(),
-        dict(network.state_dict()),
-        create_keras_network(),
-    ):
+    for weights in (network, network.state_dict(), create_keras_network()):
         assert_refused(model, weights)
     network.load_state_dict({name: torch.from_numpy(array) for name, array in model.items()})
     assert len(model._encode_trained(network)) == 2
