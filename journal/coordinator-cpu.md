@@ -58,6 +58,23 @@ On machines with AVX-512, the projection had 0.93 and 1.10 times the samples of 
 **A wrong guess: that the short time slices slow down computations.** `3a9f1196` gave claims, sums and verification the kernel's default slice. In two alternating pairs on saturated cores, the service took 436 and 431 ms per update, against 471 and 443 without it.
 But the banks, which had not changed, differed by as much, and the context switches were equal. It was removed.
 
+## Result
+
+Release 0.4 alternated with `e07f0456` on the idle machine, one round per run. The large workload is `few_cores.toml` with 1,600 banks in 20 s of a round of 50 s, four threads per verifier, and its files on a tmpfs.
+It is a first round, so it includes mapping the bodies' memory. The burst lacks its replaying banks. In the second pairs the host withheld CPU time, so their latencies say nothing.
+
+| Workload | Code | CPU per update, ms | Coordinators | Receipt p50 / p99, ms |
+|---|---|---|---|---|
+| 2,000,000 parameters, 80 per second | 0.4 | 252; 254 | 91; 99 | 566 / 854 |
+| | `e07f0456` | 153; 198 | 65; 82 | 665 / 1,075 |
+| `standard_burst` | 0.4 | 26.6; 34.8 | 19.5; 26.2 | 138 / 244 |
+| | `e07f0456` | 27.4; 39.2 | 20.9; 30.6 | 43 / 70 |
+| `standard_spike` | 0.4 | 12.3 | 9.9 | 441 / 674 |
+| | `e07f0456` | 10.8 | 8.5 | 431 / 647 |
+
+**Three targets are missed:** the large update takes 0.61 and 0.78 times the CPU instead of 0.4, the small one 1.03 and 1.13 times instead of half, and the spike's p99 is twice its 0.3 s. The burst's p99 is within its 80 ms.
+Its CPU is 5% below the 28.7 ms from before the workers and the entries changed, on another such machine, which is less than their separate figures promised.
+
 ## What remains
 
 - A fold of 2,000,000 parameters cost about 0.5 s on the busy cores with 12 ingest nodes, before sites were paired: TLS, copies and hashes of its ranges. Folds run 1.8 times per second whatever the rate, so they dominate outside the burst.
