@@ -25,7 +25,7 @@ an unrelated change of a tie moves a cell by up to 3 s.
 ## Distant sites
 
 `distant_sites.toml` had a receipt p99 of 5.1 s on 32 idle cores, with a median of 2.0 s. A node reports a commit time of zero until it has measured two commits, and that became the baseline. The ordinary 430 ms then
-counted as a queue, and the limit shrank to 2 before it took a new baseline. A missing measurement is now ignored.
+counted as a queue, and the limit shrank to 2 before it took a new baseline. A missing measurement is now ignored. A unit test shows that the limit grows; the workload has not been timed again.
 
 ## Paired sites
 
