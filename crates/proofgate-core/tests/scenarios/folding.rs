@@ -159,12 +159,20 @@ impl Scenario {
     }
 
     /// Runs folds that each need `duration`, and meanwhile name their holders as late. Returns the time at which the
-    /// first is logged, and the number of folds.
-    fn run_slow_folds(&mut self, duration: Duration) -> (Duration, usize) {
+    /// first is logged, and the number of folds. The two holders take turns to report `silence` for one second.
+    fn run_slow_folds(&mut self, duration: Duration, silence: Duration) -> (Duration, usize) {
         let mut folds = vec![(self.start_fold(), self.leader.now)];
         while self.get_counts().1 == 0 {
             self.leader.now += TICK_INTERVAL;
             let now = self.leader.now;
+            assert!(now <= duration, "no fold has completed");
+            if !silence.is_zero() {
+                for id in 1..=2 {
+                    let is_silent = id == 1 + now.as_secs() as u32 % 2;
+                    self.leader.get_node(get_ingest(id)).silence = silence * is_silent.into();
+                }
+                folds.extend(self.step(None).map(|it| (it, now)));
+            }
             for (fold, started_at) in folds.clone() {
                 let holders = fold.describe().2.into_iter().map(get_ingest);
                 let overdue = FoldOutcome::Overdue(holders.map(FoldError::Holder).collect());
@@ -269,10 +277,34 @@ fn holder_that_fails_is_late_or_goes_silent_is_replaced_by_a_reader_of_its_partn
 fn slow_fold_is_never_restarted() {
     for seconds in [5, 15, 60, 600] {
         let duration = Duration::from_secs(seconds);
-        let (logged_at, fold_count) = Scenario::start().run_slow_folds(duration);
+        let (logged_at, fold_count) = Scenario::start().run_slow_folds(duration, Duration::ZERO);
         assert_eq!(logged_at, duration);
         assert!(fold_count as u64 <= 5 + seconds / 20, "{fold_count} folds");
     }
+}
+
+/// A fold fills its holder's link, which delays that holder's heartbeats.
+#[test]
+fn fold_completes_although_its_holders_are_silent_in_turn() {
+    for silence in [Duration::from_secs(1), NODE_DOWN_TIMEOUT] {
+        let duration = Duration::from_secs(5);
+        let (logged_at, _) = Scenario::start().run_slow_folds(duration, silence);
+        assert_eq!(logged_at, duration);
+    }
+}
+
+#[test]
+fn hedge_delay_is_short_until_two_folds_take_longer() {
+    let mut scenario = Scenario::start();
+    for bank in [2, 3] {
+        let fold = scenario.start_fold();
+        assert!(fold.plan.hedge_delay < Duration::from_secs(1), "{fold:?}");
+        scenario.leader.now += Duration::from_secs(2);
+        scenario.complete_fold(&fold, "slow");
+        scenario.verify_body(bank, [1, 2]);
+    }
+    let hedge_delay = scenario.start_fold().plan.hedge_delay;
+    assert_eq!(hedge_delay, Duration::from_secs(6));
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::{fs, sync::atomic::Ordering::SeqCst};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use proofgate_core::{Body, Submission};
 
 use crate::{
@@ -53,6 +53,30 @@ async fn body_is_not_stored_while_its_proof_cannot_be_made_durable() {
         node.faults.reserved_bytes.store(1, SeqCst);
         fixture.upload(&submission, &[&node]).await.unwrap();
         assert!(node.bodies.contains(id) && proofs.has_proof(1, id));
+    }
+}
+
+/// Copies from peers, which share a write and a sync.
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_sync_or_reserved_space_fails_every_proof_of_a_group_commit() {
+    let fixture = create_fixture(1);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let proofs = node.store.open_proofs(TASK);
+    let submissions = [(); 8].map(|()| fixture.create_submission());
+    for (step, reserved_bytes, is_expected) in [
+        ("proof_sync", 0, false),
+        ("", u64::MAX, false),
+        ("", 1, true),
+    ] {
+        *node.faults.failing_step.lock() = step;
+        node.faults.reserved_bytes.store(reserved_bytes, SeqCst);
+        let stores = submissions.iter().map(|it| {
+            proofs.store_proofs(vec![(it.header.statement.clone(), get_proof(&fixture, it))])
+        });
+        for (result, submission) in join_all(stores).await.iter().zip(&submissions) {
+            assert_eq!(result.is_ok(), is_expected, "{result:?}");
+            assert_eq!(proofs.has_proof(1, get_id(submission)), is_expected);
+        }
     }
 }
 

@@ -69,6 +69,21 @@ async fn holders_return_the_bytes_and_the_projection_from_memory_and_from_files(
     }
 }
 
+/// Release 0.4 has crashed before it wrote a record's prefix, or its last block.
+#[tokio::test(flavor = "multi_thread")]
+async fn incomplete_body_of_release_0_4_is_not_found_and_hides_no_other() {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, None).await;
+    let [unnamed, whole, truncated] = [(); 3].map(|()| fixture.create_submission());
+    let path = write_synced_bodies(&fixture, &node, &[&unnamed, &whole, &truncated]);
+    let file = fs::File::options().write(true).open(&path).unwrap();
+    file.write_all_at(&[0; 256], 0).unwrap();
+    (file.set_len(file.metadata().unwrap().len() - BLOCK_BYTES as u64)).unwrap();
+    let (_, bodies) = fixture.open_store(path.parent().unwrap(), AMPLE_MEMORY_BYTES, &node.faults);
+    assert!(!bodies.contains(get_id(&unnamed)) && !bodies.contains(get_id(&truncated)));
+    assert!(bodies.read_body(get_id(&whole), 0..usize::MAX) == Some(whole.body));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn body_survives_transient_read_errors() {
     let fixture = Fixture::new(LARGE_DIMENSION);
