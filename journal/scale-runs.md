@@ -33,3 +33,9 @@ and the machines allow 20,000 per process. Use several `load` processes per mach
 After the loss, **one fold of 136 bodies took 42 s.** A body with one holder left is read by another site, whose adder kept the sum for only 1.5 to 3 s after its latest request. A coordinator requests 32 MiB of ranges at a time, and the next ones only once
 the slowest adder has answered. So by the code, the faster adders read all their bodies again for each of six windows; the logs do not show the reads. Those sums are now kept for 30 s, eight at most. **That has not run on machines.**
 The backlog then cost two folds of 12 s, which probably read spilled bodies, and 13 s more until the certificate.
+
+## The second questions
+
+1. With enough file descriptors for the banks, and without a snapshot in the round, where does the time of 12,000 banks go?
+2. Is the fold of 42 s gone, and what is the floor at 20,000,000 parameters?
+3. Do 12, 24 and 48 ingest nodes accept updates in proportion?

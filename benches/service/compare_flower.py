@@ -31,7 +31,7 @@ from flower_client import run_client
 from flower_job import Event, Job, Mode, ModelRead, RoundStart, UpdateSent
 from flower_server import run_server
 from history import read_rounds
-from measure import get_percentile
+from stages import get_percentile
 
 FLOWER_ENVIRONMENT = {
     "FLWR_TELEMETRY_ENABLED": "0",

@@ -1,5 +1,6 @@
 """Reads the send times and the answer times of each round from a recorded history."""
 
+import fileinput
 import json
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -24,10 +25,10 @@ class RoundTimes:
         ]
 
 
-def read_rounds(path: Path) -> dict[int, RoundTimes]:
+def read_rounds(*paths: Path) -> dict[int, RoundTimes]:
     """Returns the times by round number. A resent submission counts with its first receipt."""
     rounds: dict[int, RoundTimes] = defaultdict(RoundTimes)
-    with path.open() as lines:
+    with fileinput.input(paths) as lines:
         for event in map(json.loads, lines):
             match event:
                 case {"event": "announcement"}:

@@ -17,17 +17,18 @@ import tempfile
 import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from statistics import mean, median
 from typing import Any
 
 from history import RoundTimes, read_rounds
-from stages import TRACE_ENVIRONMENT, list_durations, read_stage_times
+from stages import (
+    TRACE_ENVIRONMENT,
+    format_stages,
+    get_percentile,
+    list_durations,
+    read_stage_times,
+)
 
 PINNING_INTERVAL_S = 1.0
-
-
-def get_percentile(values: list[float], percent: int) -> float:
-    return sorted(values)[math.ceil(len(values) * percent / 100) - 1]
 
 
 def pin_nodes(simulator_pid: int, roles: list[str], cores: set[int]) -> None:
@@ -69,17 +70,6 @@ def format_round(figures: dict[str, Any], usage: dict[str, Any], times: RoundTim
     )
 
 
-def format_stages(durations: dict[str, list[float]]) -> str:
-    """Formats each stage's median, and its mean over the slowest 1% of the receipts, in ms."""
-    totals = [sum(row) for row in zip(*durations.values(), strict=True)]
-    threshold = get_percentile(totals, 99)
-    slowest = [index for index, total in enumerate(totals) if total >= threshold]
-    return "; ".join(
-        f"{stage} {median(values) * 1e3:.1f} {mean(values[index] for index in slowest) * 1e3:.1f}"
-        for stage, values in durations.items()
-    )
-
-
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workloads", type=Path, nargs="+")
@@ -104,7 +94,7 @@ def main() -> int:
             command = [arguments.binary.resolve(), "simulate", workload, *outputs]
             run_simulation(command, ["verifier"], arguments.verifier_cores or 0)
             report, rounds = json.loads(report_path.read_text()), read_rounds(history_path)
-            stage_times = read_stage_times(cluster_directory)
+            stage_times = read_stage_times(cluster_directory.glob("nodes/*/node.log"))
         for figures in report["rounds"]:
             number = figures["round"]
             line = format_round(figures, report["node_usage"][str(number)], rounds[number])

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints this machine's cumulative counters as JSON lines, for `time_table.py`, until it is ended."""
+"""Prints this machine's cumulative counters as JSON lines for `time_table.py`, without end."""
 
 import argparse
 import json
@@ -25,8 +25,8 @@ def read_counters(pids: dict[str, str], interface: str) -> dict[str, float]:
     }
     for key in ("rx_bytes", "tx_bytes"):
         counters[key] = int(Path("/sys/class/net", interface, "statistics", key).read_text())
-    disks = (path.read_text().split() for path in Path("/sys/block").glob("*/device/../stat"))
-    counters["written_bytes"] = sum(int(disk[6]) * 512 for disk in disks)
+    disks = (path.with_name("stat") for path in Path("/sys/block").glob("*/device"))
+    counters["written_bytes"] = sum(int(disk.read_text().split()[6]) * 512 for disk in disks)
     for role, pid in pids.items():
         with suppress(FileNotFoundError, ProcessLookupError):
             fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()

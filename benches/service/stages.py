@@ -1,16 +1,20 @@
 """Divides the receipt latency into stages, from the trace records of the nodes."""
 
 import json
+import math
 from collections import defaultdict
+from collections.abc import Iterable
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
+from statistics import mean, median
 
 from history import RoundTimes
 
 # The environment under which nodes write the records.
 TRACE_ENVIRONMENT = {
-    "PROOFGATE_LOG": "warn,openraft=off,proofgate=info,proofgate_node::stage=trace",
+    "PROOFGATE_LOG": "warn,openraft=off,proofgate=info,proofgate_node::stage=trace,"
+    "proofgate_node::coordinator::finalizer=debug",
     "PROOFGATE_LOG_FORMAT": "json",
 }
 # Each stage, with the number of records that complete it: two sites store and verify every body.
@@ -28,9 +32,9 @@ NODE_STAGES = {
 StageTimes = dict[tuple[int, int, str], list[float]]
 
 
-def read_stage_times(cluster_directory: Path) -> StageTimes:
+def read_stage_times(logs: Iterable[Path]) -> StageTimes:
     times: StageTimes = defaultdict(list)
-    for path in cluster_directory.glob("nodes/*/node.log"):
+    for path in logs:
         for line in path.read_text().splitlines():
             if '"stage":' in line:
                 record = json.loads(line)
@@ -54,3 +58,18 @@ def list_durations(times: StageTimes, number: int, sends: RoundTimes) -> dict[st
             for (_, start_s), (stage, end_s) in pairwise([*ends, ("saved", receipt_s)]):
                 durations[stage].append(end_s - start_s)
     return durations
+
+
+def get_percentile(values: list[float], percent: int) -> float:
+    return sorted(values)[math.ceil(len(values) * percent / 100) - 1]
+
+
+def format_stages(durations: dict[str, list[float]]) -> str:
+    """Formats each stage's median, and its mean over the slowest 1% of the receipts, in ms."""
+    totals = [sum(row) for row in zip(*durations.values(), strict=True)]
+    threshold = get_percentile(totals, 99)
+    slowest = [index for index, total in enumerate(totals) if total >= threshold]
+    return "; ".join(
+        f"{stage} {median(values) * 1e3:.1f} {mean(values[index] for index in slowest) * 1e3:.1f}"
+        for stage, values in durations.items()
+    )
