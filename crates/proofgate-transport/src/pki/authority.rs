@@ -14,7 +14,7 @@ use rcgen::{
 };
 use rustls::pki_types::{CertificateDer, UnixTime};
 use time::OffsetDateTime;
-use x509_parser::{certificate::X509Certificate, extensions::ParsedExtension};
+use x509_parser::{certificate::X509Certificate, extensions::ParsedExtension, x509::X509Version};
 
 use super::{
     CA_CERTIFICATE_FILE, CA_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, PemKind, PkiError, PrivateKey,
@@ -94,6 +94,9 @@ impl Authority {
                     .filter(|_| !is_issuer(child, child))
             });
             let chain = chain.take(parsed.len());
+            if let Some((_, it)) = chain.clone().find(|(_, it)| !may_sign_certificates(it)) {
+                return Err(PkiError::NotAnAuthority(it.subject().to_string()));
+            }
             Ok(Self {
                 issuer: build_issuer(own.0, key)?,
                 expiry: (chain.clone().map(|(_, it)| get_expiry(it)))
@@ -181,6 +184,13 @@ impl Authority {
             yasna::construct_der(|it| it.write_bitvec_bytes(&signature, 8 * signature.len()));
         Ok(join_sequence(&parts).into())
     }
+}
+
+/// TLS libraries differ in whether they check this of a root. One of version 1 can have no extensions.
+fn may_sign_certificates(certificate: &X509Certificate) -> bool {
+    let usage = certificate.key_usage();
+    (certificate.is_ca() || certificate.version() == X509Version::V1)
+        && usage.is_ok_and(|usage| usage.is_none_or(|it| it.value.key_cert_sign()))
 }
 
 /// Compares the names, and the key identifiers if both have one, since two keys may share a name.

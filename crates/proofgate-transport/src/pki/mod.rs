@@ -116,6 +116,11 @@ pub enum PkiError {
     /// The certificate of the authority has expired.
     #[error("the authority's certificate expired at {}; rotate the authority", humantime::format_rfc3339_seconds(*.0))]
     ExpiredAuthority(SystemTime),
+    /// The authority's certificate does not permit signing certificates.
+    #[error(
+        "the certificate of {0} is not an authority's; it needs the basic constraint CA:TRUE, and keyCertSign if it has a key usage"
+    )]
+    NotAnAuthority(String),
     /// The certificate has expired.
     #[error("the certificate expired at {}; renew it", humantime::format_rfc3339_seconds(*.0))]
     Expired(SystemTime),

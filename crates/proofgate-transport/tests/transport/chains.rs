@@ -205,6 +205,33 @@ fn an_authority_signs_nothing_that_its_name_constraints_exclude() {
 }
 
 #[test]
+fn a_certificate_that_is_no_authority_signs_nothing() {
+    use rcgen::{IsCa, KeyUsagePurpose::*};
+    let authority = build_params("root", DAY).is_ca;
+    for (is_ca, key_usages, expected) in [
+        (authority, vec![DigitalSignature, KeyCertSign], true),
+        (authority, vec![DigitalSignature], false),
+        (IsCa::ExplicitNoCa, vec![KeyCertSign], false),
+        (IsCa::NoCa, vec![KeyCertSign], false),
+    ] {
+        let mut params = build_params("root", 99 * DAY);
+        (params.is_ca, params.key_usages) = (is_ca, key_usages);
+        let root = CertifiedIssuer::self_signed(params, generate_key()).unwrap();
+        let issuer = create_intermediate(9 * DAY, &root);
+        for (key, pem) in [
+            (root.key(), root.pem()),
+            (issuer.key(), issuer.pem() + &root.pem()),
+        ] {
+            let error = sign_and_load(key, pem.into())
+                .err()
+                .map(|it| it.to_string());
+            assert_eq!(error.is_none(), expected, "{is_ca:?}: {error:?}");
+            assert!(error.is_none_or(|it| it.contains("CN=root is not an authority's")));
+        }
+    }
+}
+
+#[test]
 fn an_intermediate_signs_nothing_that_outlasts_its_root() {
     let sign = |root: &TestAuthority| {
         let mut params = build_params("issuing", 99 * DAY);
