@@ -22,7 +22,7 @@ def read_blocks(language):
 
 
 def test_the_guide_runs_as_written(create_cluster, tmp_path, monkeypatch):
-    cluster = create_cluster({"weight": np.zeros(5, np.float32)}, bank_count=3)
+    cluster = create_cluster({"weight": np.zeros(5, np.float32)}, bank_count=4)
     proofgate.write_initial_model(tmp_path / "wire.safetensors", {"weight": np.ones(2, "f4")})
     environment = os.environ | {
         "PATH": f"{Path(BINARY).parent}:{os.environ['PATH']}",
@@ -34,9 +34,9 @@ def test_the_guide_runs_as_written(create_cluster, tmp_path, monkeypatch):
         return subprocess.run(["sh", "-ec", script], check=True, **options).stdout
 
     create, attach, finish = read_blocks("sh")
-    assert "wire: running, 2 banks" in run_script(create)
-    with pytest.raises(proofgate.UnknownTaskError, match='"wire" does not exist, or bank-3'):
-        next(cluster.open_bank(3).iterate_rounds(task="wire"))
+    assert "wire: running, 3 banks" in run_script(create)
+    with pytest.raises(proofgate.UnknownTaskError, match='"wire" does not exist, or bank-4'):
+        next(cluster.open_bank(4).iterate_rounds(task="wire"))
     # The script's own round is open before the change, and keeps its values.
     cluster.open_bank(2).await_next_round(task="wire")
     assert "\nlearning_rate = 0.1\nfile schema.json of 19 bytes" in run_script(attach)
