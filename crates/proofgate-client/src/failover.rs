@@ -264,7 +264,7 @@ impl Session {
             loop {
                 let (index, response) = match results.next().await {
                     Some((index, Ok(response))) => (index, response),
-                    Some((index, Err(status))) if status.code() == Code::PermissionDenied => {
+                    Some((index, Err(status))) if is_permanent(&status) => {
                         denying.insert(index);
                         match denying.len() >= majority {
                             true => return Err(self.convert_rejection(&status)),

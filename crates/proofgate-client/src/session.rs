@@ -81,7 +81,8 @@ impl Session {
         let committees =
             (consortium.to_chain()).map_err(|error| FileError::new(&config.consortium, error))?;
         let client = Client::new(&identity, config.proxy.as_ref())
-            .with_source_address(config.source_address);
+            .with_source_address(config.source_address)
+            .with_cluster(consortium.cluster_id);
         Self::from_parts(
             (identity, client, config.timeouts),
             &config.state_directory,

@@ -211,7 +211,7 @@ impl Tasks {
         if node.principal.role == Role::Coordinator {
             router = router.relay_connections(&node.relays);
         }
-        let router = node.report_decode_errors(router);
+        let router = node.report_decode_errors(router.require_cluster(node.consortium.cluster_id));
         let server = proofgate_transport::serve(
             listener,
             node.identity.clone(),

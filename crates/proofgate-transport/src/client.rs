@@ -16,7 +16,7 @@ use futures::{
 use h2::{SendStream, client::ResponseFuture};
 use http::{HeaderMap, Request, Response, Uri, header};
 use parking_lot::{Mutex, RwLock};
-use proofgate_core::{Principal, TaskId, timeouts::STALL_TIMEOUT};
+use proofgate_core::{Digest, Principal, TaskId, timeouts::STALL_TIMEOUT};
 use tokio::{runtime::Handle, sync::oneshot, task::AbortHandle, time::Instant};
 use tonic::{Code, Status};
 
@@ -95,6 +95,8 @@ pub struct Client {
     pub(crate) ping_timeout: Arc<Mutex<Option<(Duration, Instant)>>>,
     /// The further task that requests name.
     task: Option<TaskId>,
+    /// The cluster that requests name.
+    cluster_id: Option<http::HeaderValue>,
     blocklist: Blocklist,
     relays: Option<Relays>,
     /// The runtime of a node's connections, so that one opened for a bank's request is not tied to the banks' runtime.
@@ -118,6 +120,7 @@ impl Client {
             traffic: Arc::default(),
             ping_timeout: Arc::default(),
             task: None,
+            cluster_id: None,
             blocklist: Blocklist::default(),
             relays: None,
         }
@@ -126,6 +129,12 @@ impl Client {
     /// Opens connections from `source_address`, or from the address that the kernel selects.
     pub fn with_source_address(mut self, source_address: Option<IpAddr>) -> Self {
         self.dial_options.source_address = source_address;
+        self
+    }
+
+    /// Names `cluster_id` in every request, so that a node of another cluster refuses it.
+    pub fn with_cluster(mut self, cluster_id: Digest) -> Self {
+        self.cluster_id = Some(wire::encode_cluster_id(cluster_id));
         self
     }
 
@@ -163,7 +172,7 @@ impl Client {
     ) -> Result<R::Response, Status> {
         let exchange = |connection: Arc<Connection>| async move {
             let start = Instant::now();
-            let (response, _) = send_request(&connection, (endpoint, self.task), request, true)?;
+            let (response, _) = send_request(&connection, (endpoint, self), request, true)?;
             let response = read_response::<R>(endpoint, response.await, |_| {}).await?;
             let mut min_round_trip = connection.min_round_trip.lock();
             *min_round_trip = start.elapsed().min(*min_round_trip);
@@ -222,8 +231,7 @@ impl Client {
     ) -> Result<R::Response, Status> {
         let profile = self.get_profile();
         let exchange = |connection: Arc<Connection>| async move {
-            let (response, stream) =
-                send_request(&connection, (endpoint, self.task), request, false)?;
+            let (response, stream) = send_request(&connection, (endpoint, self), request, false)?;
             let permit = connection.prefetch_permits.try_acquire();
             let prefetch_bytes = permit.as_ref().map_or(0, |_| profile.prefetch_bytes);
             let (start_sender, start_receiver) = oneshot::channel();
@@ -251,7 +259,7 @@ impl Client {
         timeout: Duration,
     ) -> Result<(R::Response, Download), Status> {
         let exchange = |connection: Arc<Connection>| async move {
-            let (response, _) = send_request(&connection, (endpoint, self.task), request, true)?;
+            let (response, _) = send_request(&connection, (endpoint, self), request, true)?;
             let reader = open_response(endpoint, response.await)?;
             Download::start::<R>(connection, endpoint, reader).await
         };
@@ -439,7 +447,7 @@ async fn supervise_attempt(
 
 fn send_request<R: Rpc>(
     connection: &Connection,
-    (endpoint, task): (&Endpoint, Option<TaskId>),
+    (endpoint, client): (&Endpoint, &Client),
     request: R,
     is_end_of_stream: bool,
 ) -> Result<(ResponseFuture, SendStream<Message>), Status> {
@@ -449,10 +457,13 @@ fn send_request<R: Rpc>(
         .authority(connection.authority.clone())
         .path_and_query(R::PATH);
     let headers = uri.build().and_then(|uri| {
-        let builder = match task {
-            Some(task) => Request::post(uri).header(wire::TASK_HEADER, task.to_string()),
-            None => Request::post(uri),
-        };
+        let mut builder = Request::post(uri);
+        if let Some(task) = client.task {
+            builder = builder.header(wire::TASK_HEADER, task.to_string());
+        }
+        if let Some(cluster_id) = &client.cluster_id {
+            builder = builder.header(wire::CLUSTER_HEADER, cluster_id);
+        }
         builder
             .header(header::CONTENT_TYPE, wire::CONTENT_TYPE)
             .header(wire::PROTOCOL_VERSION_HEADER, wire::PROTOCOL_VERSION)

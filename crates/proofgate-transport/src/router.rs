@@ -12,7 +12,7 @@ use futures::{
     future::{BoxFuture, OptionFuture},
 };
 use parking_lot::RwLock;
-use proofgate_core::{Role, TaskId};
+use proofgate_core::{Digest, Role, TaskId};
 use tokio::sync::Semaphore;
 use tonic::Status;
 
@@ -63,6 +63,7 @@ pub(crate) struct Route {
 pub struct Router {
     routes: HashMap<&'static str, Arc<Route>>,
     tasks: TaskRouters,
+    pub(crate) cluster_id: Option<http::HeaderValue>,
     /// Why the procedures without a route are unavailable, if that is temporary.
     pub(crate) suspension: Option<&'static str>,
     hooks: Arc<Hooks>,
@@ -110,6 +111,12 @@ impl Router {
     /// Creates a router without procedures.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// Refuses the requests that name another cluster than `cluster_id`.
+    pub fn require_cluster(mut self, cluster_id: Digest) -> Self {
+        self.cluster_id = Some(wire::encode_cluster_id(cluster_id));
+        self
     }
 
     /// Makes every procedure without a route answer "retry", with `cause`.

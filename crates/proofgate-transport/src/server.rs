@@ -312,6 +312,7 @@ impl Server {
         });
         if !role.is_node() {
             crate::wire::check_protocol_version(request.headers())?;
+            crate::wire::check_cluster(request.headers(), self.router.cluster_id.as_ref())?;
         }
         let task = crate::wire::parse_task(request.headers())?;
         let Some(route) = self.router.find_route(path, task)? else {

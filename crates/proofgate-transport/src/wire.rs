@@ -271,6 +271,28 @@ fn decode_payload<M: protobuf::Message + Convert<T>, T>(
     M::decode_value(payload).map_err(|error| limit.describe_defect(format!("malformed: {error}")))
 }
 
+/// The header in which a bank or an operator names the cluster of its `consortium.toml`, in hexadecimal.
+pub(crate) const CLUSTER_HEADER: &str = "proofgate-cluster";
+
+pub(crate) fn encode_cluster_id(cluster_id: proofgate_core::Digest) -> HeaderValue {
+    (cluster_id.to_string().try_into()).expect("hexadecimal digits are a valid header")
+}
+
+/// Refuses a request whose `headers` name another cluster than `expected`.
+pub(crate) fn check_cluster(
+    headers: &HeaderMap,
+    expected: Option<&HeaderValue>,
+) -> Result<(), Status> {
+    match (headers.get(CLUSTER_HEADER), expected) {
+        (Some(found), Some(expected)) if found != expected => {
+            Err(Status::unauthenticated(format!(
+                "consortium.toml has another cluster_id than this node's {expected:?}, as after a restore; get the current file from the operator, and keep the old one for its receipts"
+            )))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// The header that names the task of a request, in hexadecimal. A request without it is for the default task.
 pub(crate) const TASK_HEADER: &str = "proofgate-task";
 

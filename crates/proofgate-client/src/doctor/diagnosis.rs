@@ -1,6 +1,6 @@
 //! The result of the checks, as JSON and as text.
 
-use std::fmt;
+use std::{collections::BTreeMap, fmt};
 
 use proofgate_core::Principal;
 use proofgate_proto::link_probe::RoundRequirements;
@@ -15,8 +15,10 @@ pub struct Diagnosis {
     pub nodes: Vec<NodeResult>,
     /// The measured link, if a node served the transfers.
     pub link: Option<LinkRates>,
-    /// What a round needs, if a coordinator has told.
+    /// What a round of the default task needs, if a coordinator has told.
     pub requirements: Option<RoundRequirements>,
+    /// The same for each further task of the bank that is not finished, by name.
+    pub task_requirements: BTreeMap<String, RoundRequirements>,
     /// The problems, in the order of the checks.
     pub problems: Vec<Problem>,
 }
@@ -105,6 +107,15 @@ impl Diagnosis {
         value.to_string()
     }
 
+    /// Lists what a round of each task needs, after the words that name such a round.
+    pub(super) fn list_requirements(&self) -> impl Iterator<Item = (String, &RoundRequirements)> {
+        let further = (self.task_requirements.iter())
+            .map(|(name, round)| (format!("a round of the task {name}"), round));
+        (self.requirements.iter())
+            .map(|round| ("a round".to_owned(), round))
+            .chain(further)
+    }
+
     /// Adds `problem`, or only its nodes to an equal one.
     pub(super) fn add_problem(&mut self, problem: Problem) {
         let is_equal = |other: &&mut Problem| {
@@ -149,9 +160,9 @@ impl fmt::Display for Diagnosis {
                 "link to {node}: upload {upload}, download {download}"
             ));
         }
-        if let Some(round) = &self.requirements {
+        for (subject, round) in self.list_requirements() {
             lines.push(format!(
-                "a round: {} s, {:.2} MB up and {:.2} MB down; the minimum upload rate is {}",
+                "{subject}: {} s, {:.2} MB up and {:.2} MB down; the minimum upload rate is {}",
                 round.duration_ms as f64 / 1e3,
                 round.upload_bytes as f64 / 1e6,
                 round.download_bytes as f64 / 1e6,

@@ -40,15 +40,19 @@ pub(super) async fn measure_link(
     })
 }
 
-/// Returns the problem of `link`, if it is too slow for `round`.
-pub(super) fn evaluate_link(link: &LinkRates, round: &RoundRequirements) -> Option<Problem> {
+/// Returns the problem of `link`, if it is too slow for `round`, which `subject` names.
+pub(super) fn evaluate_link(
+    link: &LinkRates,
+    subject: &str,
+    round: &RoundRequirements,
+) -> Option<Problem> {
     let compute_seconds = |bytes: u64, rate: u64| bytes as f64 / rate.max(1) as f64;
     let upload_seconds = compute_seconds(round.upload_bytes, link.upload_rate);
     let download_seconds = compute_seconds(round.download_bytes, link.download_rate);
     let [duration, window] = [round.duration_ms, round.body_window_ms].map(|ms| ms as f64 / 1e3);
     let (severity, cause) = if download_seconds >= duration {
         let cause = format!(
-            "at {}, a round's download takes {download_seconds:.0} s, and a round lasts {duration} s",
+            "at {}, the download takes {download_seconds:.0} s, and {subject} lasts {duration} s",
             format_rate(link.download_rate)
         );
         (Severity::Error, cause)
@@ -70,8 +74,9 @@ pub(super) fn evaluate_link(link: &LinkRates, round: &RoundRequirements) -> Opti
             ),
         };
         let [rate, minimum] = [link.upload_rate, round.min_upload_rate.into()].map(format_rate);
-        let cause =
-            format!("the upload rate is {rate}, below the minimum of {minimum}: {consequence}");
+        let cause = format!(
+            "the upload rate is {rate}, below the minimum of {minimum} in {subject}: {consequence}"
+        );
         (severity, cause)
     } else {
         return None;
@@ -109,7 +114,7 @@ mod tests {
                 upload_bytes,
                 download_bytes: 5_000_000,
             };
-            let severity = evaluate_link(&link, &round).map(|problem| problem.severity);
+            let severity = evaluate_link(&link, "a round", &round).map(|problem| problem.severity);
             assert_eq!(severity, expected, "{link:?}, {round:?}");
         }
     }

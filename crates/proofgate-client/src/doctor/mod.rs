@@ -4,16 +4,16 @@ mod diagnosis;
 mod link;
 mod nodes;
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use proofgate_core::{Committee, Role};
+use proofgate_core::{Committee, DEFAULT_TASK_NAME, Role};
 use proofgate_proto::{
-    bank::{GetRound, RoundInfo},
-    link_probe::GetRoundRequirements,
+    bank::{GetRound, ListTasks, RoundInfo, TaskPhase},
+    link_probe::{GetRoundRequirements, RoundRequirements},
     load_consortium,
 };
-use proofgate_transport::{Code, Endpoint, Identity, Status};
+use proofgate_transport::{Client, Code, Endpoint, Identity, Status};
 
 pub use self::diagnosis::{Diagnosis, LinkRates, NodeResult, Problem, Severity};
 use self::{
@@ -159,7 +159,7 @@ impl Checker {
         endpoints.iter().filter(is_reachable).cloned().collect()
     }
 
-    /// Returns the first valid round information, and records what a round needs.
+    /// Returns the first valid round information, and records what a round of each task needs.
     async fn check_enrollment(&mut self) -> Option<RoundInfo> {
         let (session, timeout) = (&self.session, self.timeout);
         let request = &GetRound {
@@ -174,16 +174,14 @@ impl Checker {
                 let info = client.call(endpoint, request.clone(), timeout).await?;
                 let checked = session.0.chain.lock().check_round_info(&info);
                 checked.map_err(|error| Status::data_loss(format!("{endpoint}: {error}")))?;
-                Ok::<_, Status>((
-                    info,
-                    client.call(endpoint, GetRoundRequirements, timeout).await?,
-                ))
+                Ok::<_, Status>((info, fetch_requirements(client, endpoint, timeout).await?))
             }));
         let mut failures = Vec::new();
         while let Some(answer) = answers.next().await {
             match answer {
-                Ok((info, requirements)) => {
-                    self.diagnosis.requirements = Some(requirements);
+                Ok((info, mut requirements)) => {
+                    self.diagnosis.requirements = requirements.remove(DEFAULT_TASK_NAME);
+                    self.diagnosis.task_requirements = requirements;
                     return Some(info);
                 }
                 Err(status) => failures.push(status),
@@ -270,14 +268,15 @@ impl Checker {
         }
     }
 
-    /// Checks that the state directory can hold a submission, unless it has another problem.
+    /// Checks that the state directory can hold a submission of every task, unless it has another problem.
     async fn check_free_space(&mut self) {
         let problems = &self.diagnosis.problems;
         let is_usable = problems.iter().all(|it| it.code != "state_directory");
-        let Some(round) = self.diagnosis.requirements.as_ref().filter(|_| is_usable) else {
+        let lengths = (self.diagnosis.list_requirements()).map(|(_, round)| round.upload_bytes);
+        let Some(length) = lengths.reduce(u64::saturating_add).filter(|_| is_usable) else {
             return;
         };
-        let length = round.upload_bytes.min(MAX_SPACE_CHECK_BYTES);
+        let length = length.min(MAX_SPACE_CHECK_BYTES);
         let directory = self.session.get_directory().to_owned();
         if let Err(error) = run_blocking(move || Store { directory }.check_free_space(length)).await
         {
@@ -291,20 +290,39 @@ impl Checker {
         if candidates.is_empty() {
             candidates = self.list_reachable(&self.list_coordinators());
         }
-        let mut problem = None;
+        let mut problems = Vec::new();
         for endpoint in candidates.iter().take(MAX_LINK_ATTEMPTS) {
             match measure_link(self.session.get_client(), endpoint, self.timeout).await {
                 Ok(link) => {
-                    let requirements = self.diagnosis.requirements.as_ref();
-                    problem = requirements.and_then(|round| evaluate_link(&link, round));
+                    problems = (self.diagnosis.list_requirements())
+                        .filter_map(|(subject, round)| evaluate_link(&link, &subject, round))
+                        .collect();
                     self.diagnosis.link = Some(link);
                     break;
                 }
-                Err(status) => problem = Some(describe_transfer_failure(&status)),
+                Err(status) => problems = vec![describe_transfer_failure(&status)],
             }
         }
-        self.diagnosis.problems.extend(problem);
+        self.diagnosis.problems.extend(problems);
     }
+}
+
+/// Returns what a round needs in each task of the bank that is not finished, by name.
+async fn fetch_requirements(
+    client: &Client,
+    endpoint: &Endpoint,
+    timeout: Duration,
+) -> Result<BTreeMap<String, RoundRequirements>, Status> {
+    let list = client.call(endpoint, ListTasks { name: None }, timeout);
+    let mut requirements = BTreeMap::new();
+    for task in list.await?.tasks {
+        if task.phase != TaskPhase::Finished {
+            let client = client.to_task((task.name != DEFAULT_TASK_NAME).then_some(task.id));
+            let round = client.call(endpoint, GetRoundRequirements, timeout).await?;
+            requirements.insert(task.name, round);
+        }
+    }
+    Ok(requirements)
 }
 
 fn describe_transfer_failure(status: &Status) -> Problem {

@@ -67,6 +67,10 @@ fn describe_call_failure(status: Status) -> ConnectionFailure {
             "revoked",
             "create a key in a new identity_directory, and have the operator enroll it; after a rotation, use the new key",
         ),
+        Code::Unauthenticated => (
+            "other_cluster",
+            "ask the operator for the current consortium.toml",
+        ),
         Code::Unimplemented => (
             "node_release",
             "have the operator upgrade the nodes to this release",

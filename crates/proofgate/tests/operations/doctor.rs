@@ -11,11 +11,14 @@ use tokio::{
     net::{TcpListener, TcpSocket, TcpStream},
 };
 
-use crate::support::{
-    TIMEOUT, assert_contains,
-    cluster::{TestCluster, create_long_settings},
-    command::Shell,
-    parse_principal, train_model, wait_until,
+use crate::{
+    support::{
+        TIMEOUT, assert_contains,
+        cluster::{TestCluster, create_long_settings},
+        command::Shell,
+        parse_principal, train_model, wait_until,
+    },
+    tasks::{CREATE_WIRE, write_task_files},
 };
 
 const DOCTOR: &str = "proofgate doctor --json --timeout 60s";
@@ -238,6 +241,47 @@ async fn doctor_tries_every_node_and_names_the_problems_of_a_host_and_its_key() 
     let output = shell.expect_exit("proofgate doctor --timeout 60s", 1, "not ready");
     assert_contains(&output, "error [revoked]");
     assert_contains(&output, "remedy: create a key");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn doctor_checks_the_link_for_every_task_of_the_bank() {
+    let cluster = TestCluster::create(0, 0, create_long_settings());
+    let cluster = cluster.start_nodes().await;
+    let settings = RoundSettings {
+        min_upload_rate: 1_000_000_000,
+        ..create_long_settings()
+    };
+    write_task_files(&cluster.operator_shell, &settings);
+    cluster.run_operator(CREATE_WIRE);
+    let proxy = start_slow_proxy(200).await;
+    let member = reconfigure_bank(&cluster, &cluster.get_bank_shell(1), &proxy, &[]);
+    let diagnosis = member.read_json(DOCTOR);
+    let rate = &diagnosis["task_requirements"]["wire"]["min_upload_rate"];
+    assert_eq!(rate, settings.min_upload_rate);
+    let expected = "8000.00 Mbit/s in a round of the task wire";
+    assert_contains(&diagnosis["problems"].to_string(), expected);
+    let outsider = cluster.get_bank_shell(3).read_json(DOCTOR);
+    assert_eq!(outsider["task_requirements"], serde_json::json!({}));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_consortium_of_another_cluster_is_named_as_the_cause() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    let (bank, operator) = (cluster.get_bank_shell(1), &cluster.operator_shell);
+    let cluster_id = cluster.open_banks()[0]
+        .get_session()
+        .get_consortium()
+        .cluster_id;
+    let consortium = operator.read_text("../consortium.toml");
+    let consortium = consortium.replace(&cluster_id.to_string(), &"ab".repeat(32));
+    operator.write_file("../consortium.toml", consortium);
+    let cause = "consortium.toml has another cluster_id";
+    expect_problem(&bank, DOCTOR, "error", "other_cluster", cause);
+    bank.expect_error(GET_MODEL, cause);
+    bank.expect_error(&format!("{GET_MODEL} --task wire"), cause);
+    operator.expect_error("proofgate status", cause);
+    operator.expect_error("proofgate operator pause", cause);
+    operator.expect_error("proofgate archive --follow --to archive", cause);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
