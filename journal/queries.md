@@ -97,7 +97,7 @@ A model that had not written the code read this argument and the code. It found 
 | High | A bank refused if it exceeded `max_value` or `max_records`. The admins choose those, a refusal is public and free, so 64 queries bisect a bank's exact value | With noise, clamp and warn |
 | Medium | The same through a model that gives one record a NaN score | With noise, it counts as 0 |
 | Medium | The bank checked only the coordinate bound. `report = true` or a small `l2_bound` reveals the norm of its digits | Both are refused |
-| Low | An exact vector whose values have one digit each has no randomness, so the guard against resent updates can refuse it after an abort or in a second task, with a message about training | Open; it errs toward refusing |
+| Low | An exact vector whose values have one digit each has no randomness, so the guard against resent updates can refuse it after an abort or in a second task, with a message about training | Answers skip that guard, since the ledger replaces it |
 
 ## The library
 

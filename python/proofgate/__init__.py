@@ -9,6 +9,7 @@ for training_round in bank.iterate_rounds():
         print(f"round {training_round.number}: no receipt: {error}")
 """
 
+from proofgate import trees
 from proofgate._native import __version__
 from proofgate.bank import Bank, Report, Round, RoundEnd
 from proofgate.errors import (
@@ -54,5 +55,6 @@ __all__ = [
     "UnknownTaskError",
     "VectorSum",
     "__version__",
+    "trees",
     "write_initial_model",
 ]

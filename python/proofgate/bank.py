@@ -270,10 +270,13 @@ class Bank:
 
     def answer_query(self, dataframe: Any, *, task: str = "queries") -> Receipt:
         """Wait for an open query for statistics, and call `Query.answer`. It skips other kinds."""
+        return self._await_query_of_kind("stats", task).answer(dataframe)
+
+    def _await_query_of_kind(self, kind: str, task: str) -> Query:
         query = self.await_query(task=task)
-        while query.kind != "stats":
+        while query.kind != kind:
             query = self.await_query(task=task, after=query.round_number)
-        return query.answer(dataframe)
+        return query
 
     def fetch_model(self, round_number: int | None = None, *, task: str = "default") -> Model:
         """Download the model after `round_number`; by default the latest. 0 is the initial one."""

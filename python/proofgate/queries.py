@@ -66,7 +66,7 @@ def _encode_texts(name: str, values: Any) -> list[str | None]:
 
 
 class Query:
-    """An open query. `kind` is "stats", "evaluation" or "vector", and `specification` has the rest.
+    """An open query. `kind` is "stats", "evaluation", "vector" or "trees"; see `specification`.
 
     Each answer gets this bank's noise, and is charged to its budget. `QueryError` means that the
     data does not fit or `bank.toml` forbids the query; nothing was charged or sent. Other errors
@@ -97,8 +97,7 @@ class Query:
     def _to_receipt(self, fields: tuple[str, str]) -> Receipt:
         return Receipt(self.round_number, fields[0], Path(fields[1]), None)
 
-    def answer(self, dataframe: Any) -> Receipt:
-        """Answer a query for statistics from a data frame, or any mapping from names to columns."""
+    def _encode_columns(self, dataframe: Any) -> dict[str, bytes | list[str | None]]:
         columns: dict[str, bytes | list[str | None]] = {}
         for name, has_texts in self._native.list_columns().items():
             try:
@@ -108,7 +107,11 @@ class Query:
                 raise QueryError(f'the data has no column "{name}"') from error
             encode = _encode_texts if has_texts else _encode_numbers
             columns[name] = encode(f'column "{name}"', values)
-        return self._to_receipt(self._native.answer_stats(columns))
+        return columns
+
+    def answer(self, dataframe: Any) -> Receipt:
+        """Answer a query for statistics from a data frame, or any mapping from names to columns."""
+        return self._to_receipt(self._native.answer_stats(self._encode_columns(dataframe)))
 
     def report_scores(self, labels: ArrayLike, scores: ArrayLike) -> Receipt:
         """Answer an evaluation with each record's label, 0 or 1, and its probability by `model`."""

@@ -19,7 +19,7 @@ mod _native {
         identity::{create_signing_request, describe_identity, install_certificate},
         logging::await_logging_threads,
         model::Model,
-        queries::{Query, QueryTask},
+        queries::{Query, QueryTask, train_trees},
         reader::{PromotedModel, Reader},
     };
 

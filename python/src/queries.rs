@@ -1,13 +1,14 @@
 //! A query as a bank answers it, and the operator's sums of vectors.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     ffi::OsString,
     path::PathBuf,
     time::{Duration, Instant},
 };
 
 use proofgate_client::{ClientConfig, Error, Operator, QueryRound, QueryTaskOptions};
+use proofgate_core::BankId;
 use proofgate_query::{Answer, Column, QueryError, Subject, Totals, Vector};
 use pyo3::{prelude::*, pybacked::PyBackedBytes};
 use tokio::sync::Mutex;
@@ -59,12 +60,13 @@ impl Query {
         self.asked.get_query().to_json()
     }
 
-    /// Returns whether each column of a query for statistics has texts.
+    /// Returns whether each column of a query for statistics or trees has texts.
     fn list_columns(&self) -> BTreeMap<&str, bool> {
         match &self.asked.get_query().subject {
             Subject::Stats(stats) => (stats.0.iter())
                 .map(|(name, it)| (&name[..], it.has_texts()))
                 .collect(),
+            Subject::Trees(trees) => trees.list_columns().map(|name| (name, false)).collect(),
             _ => BTreeMap::new(),
         }
     }
@@ -91,6 +93,18 @@ impl Query {
         )
     }
 
+    /// Returns the XGBoost model.
+    fn train_trees(
+        &self,
+        py: Python<'_>,
+        columns: BTreeMap<String, PyBackedBytes>,
+    ) -> PyResult<Vec<u8>> {
+        let convert =
+            |(name, bytes): (_, PyBackedBytes)| (name, read_array(&bytes, f64::from_ne_bytes));
+        let columns = columns.into_iter().map(convert).collect();
+        Ok(run_call(py, self.bank.train_trees(&self.asked, columns))?.to_xgboost_json())
+    }
+
     fn report_scores(&self, py: Python<'_>, labels: &[u8], scores: &[u8]) -> PyResult<Receipt> {
         let [labels, scores] = [labels, scores].map(|bytes| read_array(bytes, f64::from_ne_bytes));
         self.send_answer(py, Answer::Evaluation { labels, scores })
@@ -108,6 +122,58 @@ impl Query {
     }
 }
 
+/// Returns the first round that asks `query`.
+async fn ensure_asked(
+    task: &mut proofgate_client::QueryTask,
+    query: &proofgate_query::Query,
+) -> Result<u64, Error> {
+    match task.find_round(query).await? {
+        Some(round) => Ok(round),
+        None => task.ask_query(query).await,
+    }
+}
+
+/// Trains the trees of `specification`, which is TOML unless `is_json`, and returns the XGBoost model.
+#[pyfunction]
+pub fn train_trees(
+    py: Python<'_>,
+    config_path: PathBuf,
+    specification: &str,
+    is_json: bool,
+    task_name: &str,
+    bank_ids: Option<BTreeSet<u32>>,
+    duration: Option<Duration>,
+) -> PyResult<Vec<u8>> {
+    run_call(py, async {
+        let query = match is_json {
+            true => proofgate_query::Query::parse_trees_json(specification)?,
+            false => proofgate_query::Query::parse_trees(specification)?,
+        };
+        let operator = Operator::open(&ClientConfig::load(&config_path)?)?;
+        let mut options = QueryTaskOptions {
+            duration,
+            trees: Some(query.clone()),
+            ..QueryTaskOptions::default()
+        };
+        if let Some(ids) = bank_ids {
+            let roster = operator.get_administration().await?.roster;
+            let find_key = |id| match roster.banks.get(&BankId(id)) {
+                Some(enrollment) => Ok((BankId(id), enrollment.key)),
+                None => Err(QueryError(format!(
+                    "banks names bank {id}, which is not enrolled in the cluster"
+                ))),
+            };
+            options.banks = Some(ids.into_iter().map(find_key).collect::<Result<_, _>>()?);
+        }
+        let mut task = operator.open_query_task(task_name, options).await?;
+        let round = ensure_asked(&mut task, &query).await?;
+        Ok(task
+            .await_trees(&query, round, |_| ())
+            .await?
+            .to_xgboost_json())
+    })
+}
+
 #[pyclass(frozen, module = "proofgate._native")]
 pub struct QueryTask(Mutex<proofgate_client::QueryTask>);
 
@@ -122,9 +188,9 @@ impl QueryTask {
         dimension: Option<usize>,
     ) -> PyResult<Self> {
         let options = QueryTaskOptions {
-            banks: None,
             duration,
             dimension,
+            ..QueryTaskOptions::default()
         };
         run_call(py, async {
             let operator = Operator::open(&ClientConfig::load(&config_path)?)?;
@@ -149,10 +215,7 @@ impl QueryTask {
                 proofgate_query::Query { name, ..query },
                 self.0.lock().await,
             );
-            let round = match task.find_round(&query).await? {
-                Some(round) => round,
-                None => task.ask_query(&query).await?,
-            };
+            let round = ensure_asked(&mut task, &query).await?;
             let result = task.await_result(&query, round).await?;
             let Totals::Vector { values, deviation } = result.totals else {
                 unreachable!("the result is of this query")

@@ -109,6 +109,14 @@ def test_exact_answers_match_the_pooled_data_and_bad_data_is_named(create_cluste
     expected = proofgate.VectorSum([6 << 60, -3], 0, round_number=3, participant_count=3)
     assert asking.result() == task.sum_vectors(2, **options) == expected
 
+    # A value of one digit has no randomness, so both tasks get equal updates of equal models.
+    for name in ("queries", "trees"):
+        task = proofgate.QueryTask(cluster.directory / "operator" / "operator.toml", task=name)
+        asking = pool.submit(task.sum_vectors, 1, max_value=9, sensitivity=1, name=name, exact=True)
+        for bank in banks:
+            bank.await_query(task=name).answer_vector([2], sensitivity=1)
+        assert asking.result().values == [6]
+
     cluster.open_rounds(1)
     rounds = [bank.await_next_round() for bank in banks]
     for training_round, value in zip(rounds, [0.5, 0.6, 1], strict=True):

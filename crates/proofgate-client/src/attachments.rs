@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use proofgate_core::{
-    Announcement, Consortium, Digest, Signed, Statement, TaskId,
+    Announcement, BankId, Consortium, Digest, Role, Signed, Statement, TaskId,
     state::{Operation, OperatorChain, Order},
 };
 use proofgate_proto::bank::ListOrders;
@@ -93,8 +93,15 @@ fn follow_orders(
             return None;
         }
         Arc::make_mut(&mut position.attachments).apply_operation(&order.operation);
-        if let Operation::SetSizes(sizes) = &order.operation {
-            position.has_sizes = sizes.is_some();
+        match &order.operation {
+            Operation::SetSizes(sizes) => position.has_sizes = sizes.is_some(),
+            Operation::Enroll(banks) => {
+                Arc::make_mut(&mut position.banks).extend(banks.iter().map(|it| it.0))
+            }
+            Operation::Revoke(bank) if bank.role == Role::Bank => {
+                _ = Arc::make_mut(&mut position.banks).remove(&BankId(bank.id))
+            }
+            _ => {}
         }
         position.head = order.compute_digest();
         position.order_count += 1;
@@ -106,7 +113,7 @@ fn follow_orders(
 mod tests {
     use ed25519_dalek::SigningKey;
     use proofgate_core::{
-        NamedTask, Principal, Role,
+        NamedTask, Principal,
         state::{AttachmentChange, SettingValue},
     };
 

@@ -3,6 +3,7 @@
 mod outcomes;
 mod queries;
 mod resend;
+mod trees;
 
 use std::{
     path::PathBuf,
@@ -272,14 +273,27 @@ impl Bank {
         round: &Round,
         update: impl Into<Update>,
     ) -> Result<PreparedSubmission, Error> {
+        self.prepare_update(round, update.into(), true).await
+    }
+
+    /// `checks_resend` is false for the answer to a query, which the ledger guards instead.
+    async fn prepare_update(
+        &self,
+        round: &Round,
+        update: Update,
+        checks_resend: bool,
+    ) -> Result<PreparedSubmission, Error> {
         self.0.session.connect_for_upload();
         self.0.models.connect_to_source();
-        let (number, update) = (round.get_number(), update.into());
+        let number = round.get_number();
         let (fingerprint, update) =
             run_computation(move || (UpdateFingerprint::compute(&update), update)).await;
         let prepared = match self.load_submission(number).await? {
             Some(prepared) => prepared,
-            None => self.create_submission(round, update, fingerprint).await?,
+            None => {
+                self.create_submission(round, update, fingerprint, checks_resend)
+                    .await?
+            }
         };
         Ok(PreparedSubmission {
             fingerprint: Some(fingerprint),
@@ -292,12 +306,13 @@ impl Bank {
         round: &Round,
         update: Update,
         fingerprint: UpdateFingerprint,
+        checks_resend: bool,
     ) -> Result<PreparedSubmission, Error> {
         let (number, session) = (round.get_number(), &self.0.session);
         (session.0.chain.lock()).check_floor(&round.announcement.statement)?;
         // A submission for an ended round enters no sum. It is sent all the same: only the service refuses.
-        let may_enter_sum = session.get_ended_round() < number;
-        if may_enter_sum {
+        let checks_resend = checks_resend && session.get_ended_round() < number;
+        if checks_resend {
             Box::pin(self.check_resend(&round.announcement.statement, fingerprint)).await?;
         }
         let model = round.announcement.statement.base.model.hash;
@@ -307,7 +322,7 @@ impl Bank {
         let (proven, proving_time) = measure_running_time(prove).await;
         let proven = proven?;
         let header = proven.submission.header.clone();
-        let sent_update = may_enter_sum.then_some((model, weights));
+        let sent_update = checks_resend.then_some((model, weights));
         let save =
             move |store: &Store| store.save_submission(proven, fingerprint.digests, sent_update);
         let (saved, saving_time) = measure_running_time(self.access_store(save)).await;

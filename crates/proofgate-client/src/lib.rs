@@ -70,7 +70,7 @@ pub use operator::{
 pub use output_file::{refuse_url, write_output_file};
 pub use promotion::{PromotedModel, SignedPromotion};
 pub use proofgate_core::state::{Attachments, SettingValue};
-pub use queries::{QUERY_TASK_NAME, read_query_result};
+pub use queries::{QUERY_TASK_NAME, TREE_TASK_NAME, read_query_result};
 pub use reads::CertifiedRound;
 pub use receipt_file::{ReceiptFile, read_receipt};
 pub use refusal::{RefusalError, SignedRefusal, read_refusal};

@@ -1,25 +1,38 @@
 //! Reads the query of a round, and its result.
 //!
-//! A query is two attached settings: its JSON, and the number of the one round that asks it.
+//! A query is two attached settings: its JSON, and the number of the round that asks it. Trees are asked from that round on.
+
+use std::{collections::BTreeSet, sync::Arc};
 
 use proofgate_core::{
-    Announcement, Consortium, Digest, Publication, RoundResult, Statement,
+    AbortReason, Announcement, BankId, Consortium, Digest, Publication, RoundResult, Statement,
     state::{AttachmentChange, Operation},
 };
 use proofgate_model::MAX_COORDINATE_BOUND;
 use proofgate_proof::Aggregate;
-use proofgate_query::{Query, QueryError, QueryResult};
+use proofgate_query::{Query, QueryError, QueryResult, TreeTraining};
 
 use crate::{
-    Error, Session, SettingValue, attachments::follow_whole_chain, audit::AuditBundle,
-    run_computation, session::ChainPosition,
+    CertifiedRound, Error, Session, SettingValue, attachments::follow_whole_chain,
+    audit::AuditBundle, run_computation, session::ChainPosition,
 };
 
 /// The task that asks queries, unless another is named.
 pub const QUERY_TASK_NAME: &str = "queries";
+/// The task that trains trees, unless another is named.
+pub const TREE_TASK_NAME: &str = "trees";
 
 const QUERY_SETTING: &str = "query";
 const ROUND_SETTING: &str = "query_round";
+
+/// The query of a round.
+#[derive(Clone, Debug)]
+pub(crate) struct AskedQuery {
+    pub query: Query,
+    pub first_round: u64,
+    /// The roster of the round.
+    pub banks: Arc<BTreeSet<BankId>>,
+}
 
 /// Returns the change that makes `round` ask `query`.
 pub(crate) fn create_attachment(query: &Query, round: u64) -> AttachmentChange {
@@ -52,12 +65,18 @@ pub(crate) fn find_attached_query(operation: &Operation) -> Option<(Digest, u64)
 fn read_query(
     position: &ChainPosition,
     announcement: &Announcement,
-) -> Result<Option<Query>, QueryError> {
+) -> Result<Option<AskedQuery>, QueryError> {
     let (settings, round) = (&position.attachments.settings, announcement.round);
-    let is_asked = settings.get(ROUND_SETTING) == Some(&SettingValue::Integer(round as i64));
-    let Some(SettingValue::Text(text)) = settings.get(QUERY_SETTING).filter(|_| is_asked) else {
+    let (Some(SettingValue::Text(text)), Some(&SettingValue::Integer(first_round @ 1..))) =
+        (settings.get(QUERY_SETTING), settings.get(ROUND_SETTING))
+    else {
         return Ok(None);
     };
+    let (query, first_round) = (Query::from_json(text.as_bytes()), first_round as u64);
+    let has_more_rounds = query.as_ref().is_ok_and(|it| it.count_rounds() > 1);
+    if round < first_round || (round > first_round && !has_more_rounds) {
+        return Ok(None);
+    }
     // A weight would multiply a bank's records, and not the noise of the others.
     if position.has_sizes {
         return Err(QueryError(format!(
@@ -78,11 +97,17 @@ fn read_query(
             "round {round} lacks the [training] settings of a task for queries"
         )));
     }
-    Query::from_json(text.as_bytes()).map(Some)
+    Ok(Some(AskedQuery {
+        query: query?,
+        first_round,
+        banks: position.banks.clone(),
+    }))
 }
 
 fn decode_result(
-    query: Query,
+    AskedQuery {
+        query, first_round, ..
+    }: AskedQuery,
     announcement: &Announcement,
     publication: &Publication,
     aggregate: &[u8],
@@ -99,6 +124,7 @@ fn decode_result(
         )?,
         query,
         round: announcement.round,
+        first_round,
         participant_count,
     })
 }
@@ -129,6 +155,16 @@ pub fn read_query_result(
 impl Session {
     /// Returns the query that the round of the verified `announcement` asks, if any.
     pub async fn fetch_query(&self, announcement: &Announcement) -> Result<Option<Query>, Error> {
+        Ok(self
+            .fetch_asked_query(announcement)
+            .await?
+            .map(|it| it.query))
+    }
+
+    pub(crate) async fn fetch_asked_query(
+        &self,
+        announcement: &Announcement,
+    ) -> Result<Option<AskedQuery>, Error> {
         Ok(read_query(
             &self.fetch_chain_position(announcement).await?,
             announcement,
@@ -138,7 +174,31 @@ impl Session {
     /// Waits for the end of `round`, and returns the result of its query from the certified sum.
     pub async fn await_query_result(&self, round: u64) -> Result<QueryResult, Error> {
         let ended = self.await_certificate(round, None, None).await?;
+        self.fetch_query_result(&ended).await
+    }
+
+    /// Waits for the end of the next round of `training`, and returns the state after it.
+    pub(crate) async fn follow_training(
+        &self,
+        mut training: TreeTraining,
+    ) -> Result<TreeTraining, Error> {
+        let round = training.get_next_round();
+        let ended = Box::pin(self.await_certificate(round, None, None)).await?;
+        if let RoundResult::Aborted(reason) = &ended.certificate.statement.result {
+            tracing::warn!(
+                "round {round} was aborted, and the next one repeats its level: {reason}"
+            );
+            // No majority seals a round that lacks a bank.
+            training.apply_abort(!matches!(reason, AbortReason::TooFewParticipants { .. }));
+            return Ok(training);
+        }
+        let result = Box::pin(self.fetch_query_result(&ended)).await?;
+        Ok(run_computation(move || training.apply_result(&result).map(|()| training)).await?)
+    }
+
+    async fn fetch_query_result(&self, ended: &CertifiedRound) -> Result<QueryResult, Error> {
         let certificate = &ended.certificate.statement;
+        let round = certificate.round;
         let publication = match &certificate.result {
             RoundResult::Published(publication) => publication.clone(),
             RoundResult::Aborted(reason) => {
@@ -156,7 +216,7 @@ impl Session {
                 "round {round} has two announcements"
             )));
         }
-        let query = self.fetch_query(&announcement.statement).await?;
+        let query = self.fetch_asked_query(&announcement.statement).await?;
         let query =
             query.ok_or_else(|| Error::NotFound(format!("round {round} asked no query")))?;
         run_computation(move || {

@@ -362,6 +362,7 @@ pub(crate) struct ChainPosition {
     pub(crate) head: Digest,
     pub(crate) attachments: Arc<Attachments>,
     pub(crate) has_sizes: bool,
+    pub(crate) banks: Arc<std::collections::BTreeSet<proofgate_core::BankId>>,
 }
 
 /// The latest deadline that a coordinator has reported.

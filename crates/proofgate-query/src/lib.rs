@@ -12,6 +12,7 @@ mod privacy;
 mod quantiles;
 mod query;
 mod stats;
+mod trees;
 
 pub use error::QueryError;
 pub use estimate::Estimate;
@@ -19,3 +20,4 @@ pub use evaluation::{CurvePoint, Curves, Evaluation};
 pub use privacy::{DEFAULT_EPSILON, DELTA, QueryKind, QueryPolicy, compute_epsilon, compute_rho};
 pub use query::{Answer, Query, QueryResult, Subject, Totals, Vector};
 pub use stats::{Category, Column, ColumnSpec, ColumnStats, Stats};
+pub use trees::{Feature, Records, TreeTraining, Trees};

@@ -25,6 +25,8 @@ pub enum QueryKind {
     Evaluation,
     /// A vector that the bank's own code computes.
     Vector,
+    /// The histograms of gradient-boosted trees.
+    Trees,
 }
 
 impl fmt::Display for QueryKind {
@@ -42,6 +44,9 @@ pub struct QueryPolicy {
     /// Whether it answers queries without noise. That makes results exact, and is off because two exact sums can reveal a
     /// bank's answer. Turn it on only for data that the other members may learn; see journal/queries.md.
     pub allow_exact: bool,
+    /// Whether it trains trees with another set of banks than it has before. That lets members join and leave, and is off because
+    /// the difference of two trainings reveals the histograms of those members. Turn it on once they agree; see journal/trees.md.
+    pub allow_changed_banks: bool,
     /// The budget of all answers with noise together.
     pub epsilon: f64,
 }
@@ -51,6 +56,7 @@ impl Default for QueryPolicy {
         Self {
             allow: Vec::new(),
             allow_exact: false,
+            allow_changed_banks: false,
             epsilon: 8.0,
         }
     }

@@ -6,7 +6,7 @@ use dashu::integer::IBig;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Column, ColumnStats, Curves, DEFAULT_EPSILON, Evaluation, QueryError, QueryKind, Stats,
+    Column, ColumnStats, Curves, DEFAULT_EPSILON, Evaluation, QueryError, QueryKind, Stats, Trees,
     compute_rho,
     error::ensure,
     layout::{Group, Layout},
@@ -40,6 +40,7 @@ pub enum Subject {
     Stats(Stats),
     Evaluation(Evaluation),
     Vector(Vector),
+    Trees(Trees),
 }
 
 /// Asks for integers that the bank's own code computes.
@@ -75,6 +76,9 @@ pub struct QueryResult {
     pub query: Query,
     /// The round that has summed the answers.
     pub round: u64,
+    /// The first round that has asked the query. Only [`Trees`] take several.
+    #[serde(skip)]
+    pub first_round: u64,
     /// The number of banks whose answers are in the sum.
     pub participant_count: u32,
     /// The pooled values.
@@ -90,7 +94,7 @@ pub enum Totals {
     Columns(BTreeMap<String, ColumnStats>),
     /// The curves of the scores.
     Curves(Curves),
-    /// The sum of the vectors.
+    /// The sum of the vectors, or the histograms of one level of [`Trees`].
     Vector {
         /// They are exact without noise. With it, they are rounded.
         values: Vec<i128>,
@@ -133,12 +137,17 @@ impl Query {
     pub fn parse_stats(text: &str) -> Result<Self, QueryError> {
         let file: StatsFile =
             toml::from_str(text).map_err(|error| QueryError(error.to_string()))?;
-        let query = Self {
-            name: file.name,
-            max_records: file.max_records.unwrap_or(DEFAULT_MAX_RECORDS),
-            ..Self::new(Subject::Stats(file.columns), file.epsilon, file.exact)?
-        };
-        query.count_coordinates().map(|_| query)
+        Self::new(Subject::Stats(file.columns), file.epsilon, file.exact)?
+            .with_options(file.name, file.max_records)
+    }
+
+    pub(crate) fn with_options(
+        mut self,
+        name: String,
+        max_records: Option<u64>,
+    ) -> Result<Self, QueryError> {
+        (self.name, self.max_records) = (name, max_records.unwrap_or(self.max_records));
+        self.count_coordinates().map(|_| self)
     }
 
     /// Returns the canonical encoding, which equal queries share.
@@ -159,7 +168,29 @@ impl Query {
             Subject::Stats(_) => QueryKind::Stats,
             Subject::Evaluation(_) => QueryKind::Evaluation,
             Subject::Vector(_) => QueryKind::Vector,
+            Subject::Trees(_) => QueryKind::Trees,
         }
+    }
+
+    /// Returns the number of rounds that must be published for its result.
+    pub fn count_rounds(&self) -> u64 {
+        match &self.subject {
+            Subject::Trees(trees) => trees.count_levels() as u64,
+            _ => 1,
+        }
+    }
+
+    pub(crate) fn compute_round_rho(&self) -> Option<f64> {
+        self.rho.map(|rho| rho / self.count_rounds() as f64)
+    }
+
+    pub(crate) fn check_record_count(&self, record_count: usize) -> Result<(), QueryError> {
+        ensure!(
+            record_count as u64 <= self.max_records || self.rho.is_some(),
+            "the data has {record_count} records, but the query's max_records is {}",
+            self.max_records
+        );
+        Ok(())
     }
 
     /// Validates the query, and returns the least dimension of a task that can ask it.
@@ -185,6 +216,10 @@ impl Query {
         let groups = match &self.subject {
             Subject::Stats(stats) => stats.validate().map(|()| stats.list_groups(max_records))?,
             Subject::Evaluation(it) => it.validate().map(|()| it.list_groups(max_records))?,
+            Subject::Trees(trees) => {
+                trees.validate()?;
+                vec![trees.create_group(trees.count_max_values(), max_records)]
+            }
             &Subject::Vector(Vector {
                 length,
                 max_value,
@@ -206,7 +241,7 @@ impl Query {
                 }]
             }
         };
-        Ok(Layout::new(groups, self.rho))
+        Ok(Layout::new(groups, self.compute_round_rho()))
     }
 
     /// Returns what a bank proves in a round with `min_participants` and `dimension` coordinates. Each call has new noise.
@@ -250,11 +285,7 @@ impl Query {
                 )));
             }
         };
-        ensure!(
-            record_count as u64 <= self.max_records || self.rho.is_some(),
-            "the data has {record_count} records, but the query's max_records is {}",
-            self.max_records
-        );
+        self.check_record_count(record_count)?;
         layout.encode(values, min_participants, dimension)
     }
 
@@ -269,7 +300,7 @@ impl Query {
         Ok(match &self.subject {
             Subject::Stats(stats) => Totals::Columns(stats.decode(&sums)),
             Subject::Evaluation(evaluation) => Totals::Curves(evaluation.decode(&sums[0])),
-            Subject::Vector(_) => {
+            Subject::Vector(_) | Subject::Trees(_) => {
                 let scale = i128::from(sums[0].scale);
                 let round = |value| {
                     let value = i128::try_from(value)

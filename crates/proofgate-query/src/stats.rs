@@ -341,7 +341,7 @@ pub(crate) fn count_indexes(length: usize, indexes: impl Iterator<Item = usize>)
     counts.into_iter().map(IBig::from).collect()
 }
 
-fn name_column(name: &str) -> impl Fn(QueryError) -> QueryError {
+pub(crate) fn name_column(name: &str) -> impl Fn(QueryError) -> QueryError {
     move |error| QueryError(format!("column {name:?}: {error}"))
 }
 

@@ -5,11 +5,13 @@ use std::{collections::BTreeMap, path::PathBuf};
 use anyhow::{Context, ensure};
 use clap::Args;
 use csv::{ReaderBuilder, Trim};
-use proofgate_client::{Bank, QUERY_TASK_NAME};
+use proofgate_client::{Bank, QUERY_TASK_NAME, TREE_TASK_NAME};
 use proofgate_core::BlobRef;
 use proofgate_query::{Answer, Column, Subject};
 
-use crate::{client_options::ClientOptions, files::read_bytes, output::print_line};
+use crate::{
+    client_options::ClientOptions, files::read_bytes, output::print_line, query_report::write_trees,
+};
 
 #[derive(Args)]
 pub struct AnswerOptions {
@@ -18,6 +20,9 @@ pub struct AnswerOptions {
     /// Answer an evaluation of this file from `model get --tag`, with the columns `label` and `score` [default: answer a query for statistics]
     #[arg(long, value_name = "FILE")]
     model: Option<PathBuf>,
+    /// Answer every round of a training of trees, and write the XGBoost model to this JSON file. --task defaults to trees
+    #[arg(long, value_name = "FILE", conflicts_with = "model")]
+    trees: Option<PathBuf>,
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -72,13 +77,28 @@ impl AnswerOptions {
         let model = self.model.as_deref().map(read_bytes).transpose()?;
         let model_hash = model.map(|bytes| BlobRef::compute(&bytes).hash.to_string());
         let bank = Bank::open(&self.client.apply_bank_default().load_config()?)?;
-        let task = self.client.task.as_deref().unwrap_or(QUERY_TASK_NAME);
+        let default_task = self
+            .trees
+            .as_ref()
+            .map_or(QUERY_TASK_NAME, |_| TREE_TASK_NAME);
+        let task = self.client.task.as_deref().unwrap_or(default_task);
+        let describe_failure = || format!("cannot answer from {}", self.data.display());
         let (bank, mut min_round) = (bank.await_query_task(task).await?, 1);
         let asked = loop {
             let asked = bank.await_query(min_round).await?;
             let (query, round) = (asked.get_query(), asked.get_round().get_number());
             match (&query.subject, &model_hash) {
-                (Subject::Stats(_), None) => break asked,
+                (Subject::Trees(trees), _) if let Some(path) = &self.trees => {
+                    let read =
+                        |name: &str| Ok((name.into(), read_column(&csv, name, parse_number)?));
+                    let columns = trees
+                        .list_columns()
+                        .map(read)
+                        .collect::<anyhow::Result<_>>();
+                    let columns = columns.with_context(describe_failure)?;
+                    return write_trees(path, &bank.train_trees(&asked, columns).await?);
+                }
+                (Subject::Stats(_), None) if self.trees.is_none() => break asked,
                 (Subject::Evaluation(evaluation), Some(found)) => {
                     let expected = &evaluation.model_hash;
                     ensure!(
@@ -88,13 +108,13 @@ impl AnswerOptions {
                     break asked;
                 }
                 _ => {
-                    tracing::warn!(round, kind = %query.get_kind(), "skipping a query of another kind")
+                    tracing::warn!(round, kind = %query.get_kind(), "skipping a query of another kind; an evaluation needs --model, trees need --trees, and statistics neither")
                 }
             }
             min_round = round + 1;
         };
-        let answer = read_answer(&csv, &asked.get_query().subject)
-            .with_context(|| format!("cannot answer from {}", self.data.display()))?;
+        let answer =
+            read_answer(&csv, &asked.get_query().subject).with_context(describe_failure)?;
         let round = bank.answer_query(&asked, answer).await?.receipt.get_round();
         print_line(format_args!(
             "the answer is accepted in round {round}; its receipt is {}",

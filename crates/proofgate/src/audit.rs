@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use clap::Subcommand;
 use proofgate_client::{
-    ReceiptFile, Session,
+    ReceiptFile, Session, TREE_TASK_NAME,
     audit::{self, AuditBundle, AuditReport},
     read_query_result, read_receipt, read_refusal,
 };
@@ -17,10 +17,10 @@ use proofgate_query::QueryResult;
 use crate::{
     archive::{self, read_archived_bundle},
     client_options::ClientOptions,
-    export::{Scope, verify_export},
+    export::{Scope, rebuild_trees, verify_export},
     files::{read_bytes, write_file},
     output::{print_json, print_line},
-    query_report::print_result,
+    query_report::{print_result, write_trees},
     report::format_report,
     salvage::SalvageOptions,
 };
@@ -68,6 +68,23 @@ pub enum AuditCommand {
         /// Accept an export without an operator's signature, as releases up to 0.3 wrote it. It may lack rounds and files
         #[arg(long)]
         allow_unsigned: bool,
+    },
+    /// Verify an export, and derive the XGBoost model of a training of trees from its sums, also of an unfinished one
+    RebuildTrees {
+        /// A directory from `operator export` or `audit salvage`
+        directory: PathBuf,
+        /// The task of the training
+        #[arg(long, value_name = "NAME", default_value = TREE_TASK_NAME)]
+        task: String,
+        /// Any published round of the training [default: the latest]
+        #[arg(long)]
+        round: Option<u64>,
+        /// The JSON file to write
+        #[arg(long, value_name = "FILE")]
+        output: PathBuf,
+        /// The cluster's root of trust
+        #[arg(long, value_name = "FILE", default_value = "consortium.toml")]
+        consortium: PathBuf,
     },
     /// Audit every round of an archive, without an identity. A gap has exit status 1
     VerifyArchive(archive::VerifyOptions),
@@ -196,6 +213,20 @@ impl AuditCommand {
                 allow_unsigned,
             )
             .with_context(|| format!("the export in {} is invalid", directory.display())),
+            Self::RebuildTrees {
+                directory,
+                task,
+                round,
+                output,
+                consortium,
+            } => {
+                let training =
+                    rebuild_trees(&load_consortium(&consortium)?, &directory, &task, round)
+                        .with_context(|| {
+                            format!("cannot rebuild trees from {}", directory.display())
+                        })?;
+                write_trees(&output, &training)
+            }
             Self::VerifyArchive(options) => options.run().await,
             Self::Salvage(options) => options.run().await,
         }

@@ -8,6 +8,7 @@ mod layout;
 mod read;
 mod rounds;
 mod source;
+mod trees;
 mod verify;
 mod writer;
 
@@ -15,5 +16,6 @@ pub use cluster::export_cluster;
 pub use layout::ExportDirectory;
 pub use read::{RestorePoint, find_exported_model, read_exported_model, read_restore_point};
 pub use source::{ClusterSource, Source};
+pub use trees::rebuild_trees;
 pub use verify::{Scope, verify_export, verify_exporter, verify_stored_bundle};
 pub use writer::{ExportWriter, report_omissions};

@@ -1,14 +1,15 @@
 //! Shows the result of a query, as text and as a plot.
 
-use std::fmt::Write;
+use std::{fmt::Write, path::Path};
 
 use proofgate_client::Ledger;
 use proofgate_core::text::escape_text;
 use proofgate_query::{
-    ColumnStats, CurvePoint, Curves, Estimate, QueryPolicy, QueryResult, Totals, compute_epsilon,
+    ColumnStats, CurvePoint, Curves, Estimate, QueryPolicy, QueryResult, Totals, TreeTraining,
+    compute_epsilon,
 };
 
-use crate::output::print_line;
+use crate::{files::write_file, output::print_line};
 
 /// The side of a plot and the space around it, in pixels.
 const PLOT_SIZE: f64 = 320.0;
@@ -27,6 +28,16 @@ pub fn print_ledger(ledger: &Ledger, policy: &QueryPolicy) -> anyhow::Result<()>
         compute_epsilon(&rhos)?,
         policy.epsilon,
         entries.len() - rhos.len()
+    ))
+}
+
+/// Writes the complete trees of `training` as an XGBoost model.
+pub fn write_trees(path: &Path, training: &TreeTraining) -> anyhow::Result<()> {
+    write_file(path, training.to_xgboost_json())?;
+    let [count, total_count] = training.count_trees();
+    print_line(format_args!(
+        "wrote {count} of {total_count} trees to {}",
+        path.display()
     ))
 }
 

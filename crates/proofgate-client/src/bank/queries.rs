@@ -6,7 +6,8 @@ use proofgate_query::{Answer, Query, QueryError, Subject};
 
 use super::Bank;
 use crate::{
-    Accepted, Error, Ledger, PromotedModel, QUERY_TASK_NAME, Round, run_blocking, run_computation,
+    Accepted, Error, Ledger, PromotedModel, QUERY_TASK_NAME, Round, TREE_TASK_NAME, ledger::Charge,
+    queries::AskedQuery, run_blocking, run_computation,
 };
 
 const TASK_POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -14,8 +15,8 @@ const TASK_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// A round that asks a query.
 #[derive(Clone, Debug)]
 pub struct QueryRound {
-    round: Round,
-    query: Query,
+    pub(super) round: Round,
+    pub(super) asked: AskedQuery,
 }
 
 impl QueryRound {
@@ -26,18 +27,20 @@ impl QueryRound {
 
     /// Returns the query, which the admins have signed.
     pub fn get_query(&self) -> &Query {
-        &self.query
+        &self.asked.query
     }
 }
 
 impl Bank {
-    /// Does the same as [`Self::select_task`], but waits for [`QUERY_TASK_NAME`], which the first query creates.
+    /// Does the same as [`Self::select_task`], but waits for [`QUERY_TASK_NAME`] and [`TREE_TASK_NAME`], which their first query creates.
     pub async fn await_query_task(&self, name: &str) -> Result<Self, Error> {
         let session = &self.0.session;
         let wait = async {
             for attempt_index in 0_u64.. {
                 match self.select_task(name).await {
-                    Err(error @ Error::UnknownTask { .. }) if name == QUERY_TASK_NAME => {
+                    Err(error @ Error::UnknownTask { .. })
+                        if [QUERY_TASK_NAME, TREE_TASK_NAME].contains(&name) =>
+                    {
                         if attempt_index == 0 {
                             tracing::warn!("waiting for the first query: {error}");
                         }
@@ -62,10 +65,10 @@ impl Bank {
             match self
                 .0
                 .session
-                .fetch_query(&round.announcement.statement)
+                .fetch_asked_query(&round.announcement.statement)
                 .await
             {
-                Ok(Some(query)) => return Ok(QueryRound { round, query }),
+                Ok(Some(asked)) => return Ok(QueryRound { round, asked }),
                 Ok(None) => {}
                 Err(Error::Query(error)) => {
                     tracing::warn!(round = round.get_number(), %error, "the query is skipped")
@@ -77,8 +80,8 @@ impl Bank {
 
     /// Downloads the promoted model that an evaluation names.
     pub async fn fetch_evaluated_model(&self, asked: &QueryRound) -> Result<PromotedModel, Error> {
-        let Subject::Evaluation(evaluation) = &asked.query.subject else {
-            let kind = asked.query.get_kind();
+        let Subject::Evaluation(evaluation) = &asked.get_query().subject else {
+            let kind = asked.get_query().get_kind();
             return Err(QueryError(format!("a \"{kind}\" query names no model")).into());
         };
         let session = self.0.session.select_task(&evaluation.task).await?;
@@ -119,22 +122,30 @@ impl Bank {
             return self.send(&prepared).await;
         }
         let (bank, query) = (self.clone(), asked.clone());
-        let values = run_computation(move || {
-            let announcement = &query.round.announcement.statement;
-            Ledger::new(&bank.0.session).check_query(&bank.0.policy, &query.query, announcement)?;
-            let dimension = announcement.plan.dimension;
-            Ok::<_, Error>(
-                query
-                    .query
-                    .encode(&answer, announcement.min_participants, dimension)?,
-            )
-        });
-        let (values, bank, query) = (values.await?, self.clone(), asked.clone());
-        run_blocking(move || {
-            let announcement = &query.round.announcement.statement;
-            Ledger::new(&bank.0.session).charge_query(&bank.0.policy, &query.query, announcement)
+        let (values, charge) = run_computation(move || {
+            let (announcement, query) = (&query.round.announcement.statement, query.get_query());
+            let charge = Charge::from_round(query, announcement);
+            Ledger::new(&bank.0.session).check_charge(&bank.0.policy, charge.clone())?;
+            let values = query.encode(
+                &answer,
+                announcement.min_participants,
+                announcement.plan.dimension,
+            )?;
+            Ok::<_, Error>((values, charge))
         })
         .await?;
-        self.submit(&asked.round, values).await
+        let bank = self.clone();
+        run_blocking(move || Ledger::new(&bank.0.session).add_charge(&bank.0.policy, charge))
+            .await?;
+        self.submit_answer(&asked.round, values).await
+    }
+
+    pub(super) async fn submit_answer(
+        &self,
+        round: &Round,
+        values: Vec<i16>,
+    ) -> Result<Accepted, Error> {
+        self.send(&self.prepare_update(round, values.into(), false).await?)
+            .await
     }
 }

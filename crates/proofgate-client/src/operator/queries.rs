@@ -7,7 +7,7 @@ use proofgate_core::{
     state::{Operation, OrderedState},
 };
 use proofgate_model::{MAX_COORDINATE_BOUND, Model, OptimizerState, TrainingSettings};
-use proofgate_query::{Query, QueryError, QueryResult};
+use proofgate_query::{Query, QueryError, QueryResult, TreeTraining, Trees};
 
 use super::{Operator, get_model_files};
 use crate::{
@@ -30,6 +30,8 @@ pub struct QueryTaskOptions {
     pub duration: Option<Duration>,
     /// The number of coordinates of every round, which cannot change.
     pub dimension: Option<usize>,
+    /// A query for trees that the task must suit: every round needs all banks, and is retained. It also sets the default dimension.
+    pub trees: Option<Query>,
 }
 
 /// A task for queries, which its first query creates.
@@ -95,9 +97,16 @@ impl Operator {
             training: create_training_settings(),
             ..RoundSettings::default()
         };
-        let dimension = options
+        let tree_dimension = options
+            .trees
+            .as_ref()
+            .map(Query::count_coordinates)
+            .transpose()?;
+        let dimension = (options
             .dimension
-            .unwrap_or(loaded.map_or(DEFAULT_DIMENSION, |it| it.1));
+            .or(loaded.map(|it| it.1))
+            .or(tree_dimension))
+        .unwrap_or(DEFAULT_DIMENSION);
         let is_foreign = |(it, _): (&OrderedState, _)| it.settings.training != settings.training;
         if operator.0.get_task().is_none() || loaded.is_some_and(is_foreign) {
             return Err(refuse(format!(
@@ -117,11 +126,7 @@ impl Operator {
             }
             settings = ordered.settings.clone();
         }
-        settings.duration = options.duration.unwrap_or(settings.duration);
-        self.check_settings(&settings)?;
-        if loaded.is_none_or(|(ordered, _)| ordered.settings != settings) {
-            setup.push(Operation::Configure(settings));
-        }
+        let named_count = options.banks.as_ref().map(Vec::len);
         let mut banks = match options.banks {
             None if loaded.is_none() => Vec::from_iter(
                 self.to_cluster()
@@ -134,6 +139,21 @@ impl Operator {
         };
         if let Some(ordered) = &ordered {
             banks.retain(|(bank, _)| !ordered.roster.banks.contains_key(bank));
+        }
+        if options.trees.is_some() {
+            let bank_count = banks.len() + ordered.as_ref().map_or(0, |it| it.roster.banks.len());
+            if named_count.is_some_and(|it| it != bank_count) {
+                return Err(refuse(format!(
+                    "the task {name:?} has banks that the list lacks, and trees need all of a task's banks; name a new task"
+                )));
+            }
+            settings.min_participants = Some(bank_count as u32);
+            settings.retained_rounds = Trees::MAX_ROUND_COUNT;
+        }
+        settings.duration = options.duration.unwrap_or(settings.duration);
+        self.check_settings(&settings)?;
+        if loaded.is_none_or(|(ordered, _)| ordered.settings != settings) {
+            setup.push(Operation::Configure(settings));
         }
         setup.extend((!banks.is_empty()).then_some(Operation::Enroll(banks)));
         if loaded.is_none() {
@@ -197,7 +217,7 @@ impl QueryTask {
         let own = [
             Operation::Attach(attachment),
             Operation::Resume {
-                round_limit: Some(1),
+                round_limit: Some(query.count_rounds()),
             },
         ];
         let operations = self.setup.iter().cloned().chain(own);
@@ -205,7 +225,7 @@ impl QueryTask {
         Ok((round, operations.map(|it| it.to_task(task)).collect()))
     }
 
-    /// Orders a round that asks `query`, and returns its number.
+    /// Orders the rounds that ask `query`, and returns the number of the first.
     pub async fn ask_query(&mut self, query: &Query) -> Result<u64, Error> {
         let (round, operations) = self.plan_query(query).await?;
         let find_files =
@@ -220,6 +240,40 @@ impl QueryTask {
         self.setup.clear();
         self.rounds.insert(Digest::compute(&query.to_json()), round);
         Ok(round)
+    }
+
+    /// Follows the training that `query` has begun in `first_round` to its end, and calls `report_progress` after each tree.
+    /// It resumes the task if that is paused at the call, or if aborts have used up the ordered rounds.
+    pub async fn await_trees(
+        &self,
+        query: &Query,
+        first_round: u64,
+        mut report_progress: impl FnMut(&TreeTraining) + Send,
+    ) -> Result<TreeTraining, Error> {
+        let (mut training, mut unordered_round) =
+            (TreeTraining::new(query, first_round)?, first_round);
+        while let remaining_count @ 1.. = training.count_remaining_rounds() {
+            if training.get_next_round() >= unordered_round {
+                unordered_round = match self.find_next_round().await? {
+                    (round, true) => (round + 1).max(first_round + query.count_rounds()),
+                    (round, false) if round > training.get_next_round() => round,
+                    (round, false) => {
+                        let operation = Operation::Resume {
+                            round_limit: Some(remaining_count),
+                        };
+                        let operation = operation.to_task(self.operator.0.get_task());
+                        self.operator.to_cluster().operate(operation).await?;
+                        round + remaining_count
+                    }
+                };
+            }
+            let tree_counts = training.count_trees();
+            training = self.operator.0.follow_training(training).await?;
+            if training.count_trees() != tree_counts {
+                report_progress(&training);
+            }
+        }
+        Ok(training)
     }
 
     /// Waits for the result of `query` in `round`.

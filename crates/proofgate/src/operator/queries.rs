@@ -4,8 +4,11 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, bail, ensure};
 use clap::{Args, Subcommand};
-use proofgate_client::{Operator, QUERY_TASK_NAME, QueryTask, QueryTaskOptions};
-use proofgate_query::{CurvePoint, Evaluation, Query, QueryResult, Subject, Totals};
+use proofgate_client::{Operator, QUERY_TASK_NAME, QueryTask, QueryTaskOptions, TREE_TASK_NAME};
+use proofgate_query::{
+    CurvePoint, Evaluation, Query, QueryError, QueryKind, QueryResult, Subject, Totals,
+    TreeTraining,
+};
 
 use super::{
     Plan,
@@ -15,7 +18,7 @@ use super::{
 use crate::{
     files::{read_bytes, write_file},
     output::{print_json, print_line},
-    query_report::{draw_curves, print_result},
+    query_report::{draw_curves, print_result, write_trees},
 };
 
 #[derive(Subcommand)]
@@ -25,6 +28,22 @@ pub enum QueryCommand {
         /// A TOML file with a table for each column, such as [columns.amount] with range = [0, 1e6]
         #[arg(value_name = "SPEC")]
         specification: PathBuf,
+        #[command(flatten)]
+        options: QueryOptions,
+    },
+    /// Train gradient-boosted trees with all banks of the task, and write them as an XGBoost model
+    Trees {
+        /// A TOML file with a label and a list of features; see docs/trees.md
+        #[arg(value_name = "SPEC")]
+        specification: PathBuf,
+        /// The JSON file to write
+        #[arg(
+            long,
+            value_name = "FILE",
+            default_value = "trees.json",
+            conflicts_with = "json"
+        )]
+        output_model: PathBuf,
         #[command(flatten)]
         options: QueryOptions,
     },
@@ -65,10 +84,10 @@ pub struct QueryOptions {
     /// How long this and later queries wait for banks that do not answer [default: 10min, at the first query]
     #[arg(long, value_parser = proofgate_core::duration::parse_duration)]
     duration: Option<Duration>,
-    /// The task for queries, which the first one creates
-    #[arg(long, value_name = "NAME", default_value = QUERY_TASK_NAME)]
-    query_task: String,
-    /// The number of coordinates in the rounds of a new task for queries [default: 65536]
+    /// The task for queries, which the first one creates [default: queries, or trees for trees]
+    #[arg(long, value_name = "NAME")]
+    query_task: Option<String>,
+    /// The number of coordinates in the rounds of a new task for queries [default: 65536, or what the trees need]
     #[arg(long, value_name = "COUNT")]
     dimension: Option<usize>,
     /// Print JSON
@@ -81,7 +100,8 @@ pub struct Request {
     query: Query,
     options: QueryOptions,
     false_positive_rate: f64,
-    plot: Option<PathBuf>,
+    /// The plot of an evaluation, or the model of trees.
+    output: Option<PathBuf>,
 }
 
 #[derive(serde::Serialize)]
@@ -94,14 +114,30 @@ struct JsonOutput<'a> {
 
 impl QueryCommand {
     pub(super) fn read_request(self) -> anyhow::Result<Request> {
-        let Self::Stats {
-            specification,
-            options,
-        } = self;
+        type Parser = fn(&str) -> Result<Query, QueryError>;
+        let (specification, options, output, parse): (_, _, _, Parser) = match self {
+            Self::Stats {
+                specification,
+                options,
+            } => (specification, options, None, Query::parse_stats),
+            Self::Trees {
+                specification,
+                output_model,
+                options,
+            } => (
+                specification,
+                options,
+                Some(output_model),
+                Query::parse_trees,
+            ),
+        };
         let text = read_bytes(&specification)?;
-        let parse = || anyhow::Ok(Query::parse_stats(str::from_utf8(&text)?)?);
+        let parse = || anyhow::Ok(parse(str::from_utf8(&text)?)?);
         let query = parse().with_context(|| format!("{} is invalid", specification.display()))?;
-        Ok(Request::new(query, options))
+        Ok(Request {
+            output,
+            ..Request::new(query, options)
+        })
     }
 }
 
@@ -133,7 +169,7 @@ impl EvaluateOptions {
         let query = Query::new(Subject::Evaluation(evaluation), self.epsilon, self.exact)?;
         Ok(Request {
             false_positive_rate: rate,
-            plot: self.plot,
+            output: self.plot,
             ..Request::new(query, self.options)
         })
     }
@@ -146,8 +182,21 @@ impl Request {
             query,
             options,
             false_positive_rate: 0.0,
-            plot: None,
+            output: None,
         }
+    }
+
+    fn is_for_trees(&self) -> bool {
+        self.query.get_kind() == QueryKind::Trees
+    }
+
+    fn get_task_name(&self) -> &str {
+        let default = if self.is_for_trees() {
+            TREE_TASK_NAME
+        } else {
+            QUERY_TASK_NAME
+        };
+        self.options.query_task.as_deref().unwrap_or(default)
     }
 
     async fn open_task(&self, operator: &Operator) -> anyhow::Result<QueryTask> {
@@ -165,9 +214,10 @@ impl Request {
             banks,
             duration: *duration,
             dimension: *dimension,
+            trees: self.is_for_trees().then(|| self.query.clone()),
         };
         Ok(operator
-            .open_query_task(&self.options.query_task, options)
+            .open_query_task(self.get_task_name(), options)
             .await?)
     }
 
@@ -204,14 +254,28 @@ impl Request {
         if !self.options.json {
             print_line(format_args!(
                 "waiting for round {round}; `proofgate status --task {}` shows the answers",
-                self.options.query_task
+                self.get_task_name()
             ))?;
+        }
+        if let Some(path) = self.output.as_ref().filter(|_| self.is_for_trees()) {
+            let is_json = self.options.json;
+            let print_progress = |training: &TreeTraining| {
+                let [count, total_count] = training.count_trees();
+                if !is_json {
+                    eprintln!("tree {count} of {total_count} is complete");
+                }
+            };
+            let training = task.await_trees(&self.query, round, print_progress).await?;
+            return match is_json {
+                true => print_line(String::from_utf8(training.to_xgboost_json())?),
+                false => write_trees(path, &training),
+            };
         }
         let result = task.await_result(&self.query, round).await?;
         let mut operating_point = None;
         if let Totals::Curves(curves) = &result.totals {
             operating_point = curves.find_threshold(self.false_positive_rate);
-            if let Some(path) = &self.plot {
+            if let Some(path) = &self.output {
                 write_file(path, draw_curves(curves))?;
             }
         }

@@ -37,4 +37,5 @@ mod support;
 mod task_faults;
 mod tasks;
 mod tokens;
+mod trees;
 mod unknown_keys;

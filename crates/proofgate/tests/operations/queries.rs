@@ -13,8 +13,18 @@ use crate::{
 
 const COLUMNS: &str = "[columns.amount]\nrange = [0, 1e10]\nquantiles = [0.5]\n";
 
-/// Opens bank `id` of `cluster`, with the state directory that it has in `first_cluster`.
 async fn open_bank(
+    cluster: &TestCluster,
+    first_cluster: &TestCluster,
+    id: u32,
+    policy: &QueryPolicy,
+) -> Bank {
+    open_task_bank("queries", cluster, first_cluster, id, policy).await
+}
+
+/// Opens bank `id` in the `task` of `cluster`, with the state directory that it has in `first_cluster`.
+pub async fn open_task_bank(
+    task: &str,
     cluster: &TestCluster,
     first_cluster: &TestCluster,
     id: u32,
@@ -28,11 +38,7 @@ async fn open_bank(
         queries: policy.clone(),
         ..load(cluster)
     };
-    (Bank::open(&config)
-        .unwrap()
-        .await_query_task("queries")
-        .await)
-        .unwrap()
+    (Bank::open(&config).unwrap().await_query_task(task).await).unwrap()
 }
 
 async fn answer_query(bank: &Bank, asked: &QueryRound, amounts: &[f64]) -> Result<(), Error> {

@@ -1,0 +1,109 @@
+//! Answers every round of a training of trees, as long as its banks and this bank's records stay the same.
+
+use std::collections::BTreeMap;
+
+use proofgate_core::{Announcement, Digest, encoding};
+use proofgate_query::{QueryError, Records, TreeTraining};
+
+use super::{Bank, QueryRound};
+use crate::{Error, Ledger, LedgerEntry, ledger::Charge, run_blocking, run_computation};
+
+impl QueryRound {
+    /// Returns what answering this round costs, in `training` over the records with `records_digest`.
+    ///
+    /// A child's histogram is a part of its parent's, and successive trees have similar ones. So two sums over different
+    /// sets of banks would reveal the banks in which those differ.
+    fn create_charge(
+        &self,
+        training: &TreeTraining,
+        records_digest: Digest,
+    ) -> Result<Charge, QueryError> {
+        let Announcement {
+            cluster_id,
+            round,
+            bank_count,
+            min_participants,
+            ..
+        } = self.round.announcement.statement;
+        let asked = &self.asked;
+        training.check_round(round, &asked.query, asked.first_round)?;
+        if min_participants < bank_count.max(asked.banks.len() as u32) {
+            return Err(QueryError(format!(
+                "round {round} has min_participants {min_participants}, but trees need all {bank_count} banks in every sum"
+            )));
+        }
+        let (banks, costs) = (
+            Digest::compute(&encoding::encode(&*asked.banks)),
+            training.compute_costs(),
+        );
+        let scope = (cluster_id, banks, records_digest);
+        Ok(Charge {
+            entry: LedgerEntry {
+                query: Digest::compute(&asked.query.to_json()),
+                kind: asked.query.get_kind(),
+                rho: costs.map(|[spent, _]| spent),
+                round: asked.first_round,
+                announcement: Digest::compute(&encoding::encode(&scope)),
+                banks: Some(banks),
+            },
+            required_rho: costs.map(|[_, total]| total),
+        })
+    }
+}
+
+impl Bank {
+    /// Answers the round `asked` and all later ones of its training from `columns`, and returns the finished training.
+    /// After a crash, a new call continues it. With [`Error::Query`], the open round got no answer.
+    pub async fn train_trees(
+        &self,
+        asked: &QueryRound,
+        columns: BTreeMap<String, Vec<f64>>,
+    ) -> Result<TreeTraining, Error> {
+        let (session, mut asked) = (&self.0.session, asked.clone());
+        let mut training = TreeTraining::new(&asked.asked.query, asked.asked.first_round)?;
+        let start = training.clone();
+        let (mut records, records_digest) = run_computation(move || {
+            let records = Records::new(&start, &columns)?;
+            let digest = Digest::compute(records.as_bytes());
+            Ok::<_, QueryError>((records, digest))
+        })
+        .await?;
+        loop {
+            let number = asked.round.get_number();
+            while training.get_next_round() < number && training.count_remaining_rounds() > 0 {
+                training = session.follow_training(training).await?;
+            }
+            if training.count_remaining_rounds() == 0 {
+                return Ok(training);
+            }
+            let charge = asked.create_charge(&training, records_digest)?;
+            let bank = self.clone();
+            run_blocking(move || Ledger::new(&bank.0.session).add_charge(&bank.0.policy, charge))
+                .await?;
+            let values;
+            let announcement = asked.round.announcement.clone();
+            (training, records, values) = run_computation(move || {
+                let Announcement {
+                    min_participants,
+                    plan,
+                    ..
+                } = &announcement.statement;
+                let values = records.encode_level(&training, *min_participants, plan.dimension);
+                (training, records, values)
+            })
+            .await;
+            match Box::pin(self.submit_answer(&asked.round, values?)).await {
+                // The round is then aborted, and the next one asks again.
+                Err(Error::Refused(refusal)) => {
+                    tracing::warn!(round = number, %refusal, "the answer was refused")
+                }
+                result => drop(result?),
+            }
+            Box::pin(self.await_round_result(&asked.round)).await?;
+            training = session.follow_training(training).await?;
+            if training.count_remaining_rounds() > 0 {
+                asked = Box::pin(self.await_query(number + 1)).await?;
+            }
+        }
+    }
+}
