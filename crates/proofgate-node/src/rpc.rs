@@ -156,6 +156,8 @@ pub struct IngestLoad {
     pub copy_delays: Vec<(Principal, u32)>,
     /// The bytes of bodies that it receives per second.
     pub write_rate: u32,
+    /// The idle cores of its machine, in thousandths.
+    pub idle_millicores: u32,
 }
 
 /// The leader's answer to a [`Heartbeat`].

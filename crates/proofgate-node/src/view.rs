@@ -94,6 +94,8 @@ pub struct IngestView {
     pub is_busy: bool,
     /// The bytes of bodies that it receives per second.
     pub write_rate: u32,
+    /// The idle cores of its machine, in thousandths.
+    pub idle_millicores: u32,
     /// The time since its last heartbeat.
     pub silent_ms: u64,
     /// What the failure detector has concluded.

@@ -14,7 +14,7 @@ use std::time::Duration;
 pub use crate::timeouts::PARTNER_DELAY_WINDOW;
 pub use admission::{ADMISSION_INTERVAL, Admission, Bottleneck, NodeLoad};
 pub use copy_calls::CopyCalls;
-pub use partners::{CopyContext, Partners, TestTransfer};
+pub use partners::{CopyContext, PartnerLoad, Partners, TestTransfer};
 pub use resumable_upload::{
     EAGER_BYTES, MIN_SAVED_BYTES, ResumableUpload, UploadFailure, UploadStep,
 };

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
     time::{Duration, Instant},
 };
 
@@ -19,6 +20,8 @@ const COPY_ROUND_TRIP_COUNT: u32 = 5;
 const TEST_ROUND_TRIP_COUNT: u32 = 10;
 /// With two late test transfers, the sender is the slow end.
 const TESTED_PARTNER_COUNT: usize = 2;
+/// Partners get copies in proportion to their idle cores within this range: journal/unequal-nodes.md.
+const WEIGHED_MILLICORES: RangeInclusive<u32> = 200..=2_000;
 
 /// The progress of a transfer that measures the path to a partner.
 #[derive(Clone, Copy)]
@@ -49,6 +52,15 @@ pub struct Partners {
     failed_at: BTreeMap<Principal, Instant>,
 }
 
+/// What a node has reported of its load.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PartnerLoad {
+    /// The bytes of bodies that it receives per second.
+    pub write_rate: u32,
+    /// The idle cores of its machine, in thousandths.
+    pub idle_millicores: u32,
+}
+
 /// What a holder knows from the leader's view.
 pub struct CopyContext<'a> {
     /// The holder.
@@ -57,8 +69,8 @@ pub struct CopyContext<'a> {
     pub registry: &'a NodeRegistry,
     /// The nodes that take new bodies.
     pub placement: &'a Placement,
-    /// The ingest roles that can store bodies, each with the bytes of bodies that it receives per second.
-    pub write_rates: BTreeMap<Principal, u32>,
+    /// The ingest roles that can store bodies, each with its load.
+    pub loads: BTreeMap<Principal, PartnerLoad>,
     /// The round trip between sites.
     pub round_trip: Duration,
     /// The verifiers of each site.
@@ -70,7 +82,15 @@ pub struct CopyContext<'a> {
 impl CopyContext<'_> {
     /// Returns the write rates of the holder and of `partner`.
     fn get_rates(&self, partner: Principal) -> [u32; 2] {
-        [self.own, partner].map(|node| self.write_rates.get(&node).copied().unwrap_or(0))
+        [self.own, partner].map(|node| self.loads.get(&node).map_or(0, |it| it.write_rate))
+    }
+
+    /// Returns `copy_count` relative to the idle cores of `node`. Copies are as slow as their banks, so their number
+    /// alone shows a saturated machine only once it delays them.
+    fn weigh_copies(&self, node: Principal, copy_count: usize) -> usize {
+        let idle_millicores = self.loads.get(&node).map_or(0, |it| it.idle_millicores);
+        let (least, most) = WEIGHED_MILLICORES.into_inner();
+        copy_count * 1_000_000 / idle_millicores.clamp(least, most) as usize
     }
 
     /// Returns whether the copy to `target` should be replaced, after the nodes in `tried` have answered calls for it.
@@ -218,7 +238,7 @@ impl Partners {
                 .filter(|it| now - it.1 < NODE_LOST_TIMEOUT);
             get_site(&node) == paired_site && lag.is_none_or(|it| it.0 < SLOW_COPY_DELAY / 4)
         };
-        (ring.iter().chain(context.write_rates.keys()).copied())
+        (ring.iter().chain(context.loads.keys()).copied())
             .filter(|&node| node != own && !(needs_other_site && shares_site(node)))
             .filter(|node| !tried.contains(node))
             .min_by_key(|&node| {
@@ -228,7 +248,7 @@ impl Partners {
                     self.has_failed(node, now),
                     shares_verifier(node),
                     !is_paired(node),
-                    count_copies(node),
+                    context.weigh_copies(node, count_copies(node)),
                 )
             })
     }

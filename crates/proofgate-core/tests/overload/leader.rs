@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
-use proofgate_core::{closing::*, decision::*, detector::*, state::*, timeouts::*, *};
+use proofgate_core::{flow::PartnerLoad,closing::*, decision::*, detector::*, state::*, timeouts::*, *};
 
 use crate::{
     folds::Folds,
@@ -23,7 +23,7 @@ pub const MAJORITY: usize = SITE_COUNT as usize / 2 + 1;
 pub struct View {
     pub registry: Arc<NodeRegistry>,
     pub placement: Placement,
-    pub write_rates: BTreeMap<Principal, u32>,
+    pub loads: BTreeMap<Principal, PartnerLoad>,
     pub busy_nodes: Vec<Principal>,
     pub verifier_sites: VerifierSites,
     nodes: BTreeMap<Principal, Capabilities>,
@@ -34,7 +34,7 @@ struct Heartbeat {
     received_at: Duration,
     copy_delays: Vec<(Principal, u32)>,
     coordinator_delays: Vec<(CoordinatorId, u32)>,
-    write_rate: u32,
+    load: PartnerLoad,
     is_saturated: bool,
     is_disk_slow: bool,
     is_overloaded: bool,
@@ -91,7 +91,7 @@ impl View {
             .collect();
         Self {
             registry: registry.clone(),
-            write_rates: available.into_iter().map(|it| (it, 0)).collect(),
+            loads: available.into_iter().map(|it| (it, PartnerLoad::default())).collect(),
             busy_nodes: Vec::new(),
             verifier_sites: VerifierSites::new(&sites, &sites),
             placement,
@@ -196,12 +196,13 @@ impl World {
             [Kind::Inbound, Kind::Cpu, Kind::Disk].map(|it| self.get_delay(node, it));
         let is_coordinator = node.role == Role::Coordinator;
         let is_backlogged = self.has_backlog(node) || disk + cpu > Duration::from_millis(500);
+        let idle_millicores = (self.resources.get_idle_cores(self.nodes[&node].machine) * 1e3) as u32;
         let (uploads, state) = (self.list_uploads(node), self.get_node(node));
         let mut heartbeat = Heartbeat {
             received_at: Duration::ZERO,
             copy_delays: state.partners.list_delays(instant),
             coordinator_delays: state.coordinator_delays.clone().into_iter().collect(),
-            write_rate: state.write_rate as u32,
+            load: PartnerLoad { write_rate: state.write_rate as u32, idle_millicores },
             is_saturated: state.admission.get_backlog().is_some(),
             is_disk_slow: is_coordinator && disk >= SLOW_SYNC_DURATION,
             is_overloaded: is_coordinator && inbound + cpu + 2 * disk >= get_timeouts().slow_header,
@@ -240,8 +241,8 @@ impl World {
             }
         });
         let mut view = View::new(&Vec::from_iter(observations), registry);
-        for (node, rate) in &mut view.write_rates {
-            *rate = leader.heartbeats[node].write_rate;
+        for (node, load) in &mut view.loads {
+            *load = leader.heartbeats[node].load;
             view.busy_nodes
                 .extend(leader.heartbeats[node].is_saturated.then_some(node));
         }

@@ -103,7 +103,7 @@ pub fn create_context<'a>(own: Principal, view: &'a View) -> CopyContext<'a> {
         own,
         registry: &view.registry,
         placement: &view.placement,
-        write_rates: view.write_rates.clone(),
+        loads: view.loads.clone(),
         round_trip: ROUND_TRIP,
         verifier_sites: &view.verifier_sites,
         copy_count: COPY_COUNT,

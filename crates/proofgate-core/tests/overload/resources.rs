@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 pub const STEP: Duration = Duration::from_millis(20);
+const CORE_COUNT: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -30,6 +31,10 @@ pub struct Resources {
     /// In bytes per second, by [`get_index`].
     rates: Vec<f64>,
     delays: Vec<Duration>,
+    /// Those of each machine, averaged over a second.
+    idle_cores: Vec<f64>,
+    /// The bytes per second of one core.
+    core_rate: f64,
 }
 
 fn get_index(&(machine, kind): &(usize, Kind)) -> usize {
@@ -51,6 +56,8 @@ impl Resources {
         Self {
             rates: rates.repeat(machine_count),
             delays: vec![Duration::ZERO; machine_count * KINDS.len()],
+            idle_cores: vec![CORE_COUNT; machine_count],
+            core_rate: rates[Kind::Cpu as usize] / CORE_COUNT,
         }
     }
 
@@ -65,6 +72,10 @@ impl Resources {
     /// Returns the queueing delay in the latest step.
     pub fn get_delay(&self, machine: usize, kind: Kind) -> Duration {
         self.delays[get_index(&(machine, kind))]
+    }
+
+    pub fn get_idle_cores(&self, machine: usize) -> f64 {
+        self.idle_cores[machine]
     }
 
     /// Returns the bytes that each of `flows` moves in one step.
@@ -100,6 +111,10 @@ impl Resources {
                 }
                 !is_final
             });
+        }
+        for (machine, idle_cores) in self.idle_cores.iter_mut().enumerate() {
+            let idle_s = free_bytes[get_index(&(machine, Kind::Cpu))] / self.core_rate;
+            *idle_cores += idle_s - *idle_cores * STEP.as_secs_f64();
         }
         shares
     }

@@ -17,6 +17,8 @@ pub struct Scenario {
     pub ingest_count: u32,
     /// Whether each coordinator runs on the machine of an ingest node.
     pub shares_machines: bool,
+    /// The share of its machine's CPU that each coordinator takes for masks and for the log.
+    pub coordinator_cpu_share: f64,
     /// The bytes per second of each machine's inbound link, outbound link, CPU and disk.
     pub rates: [f64; 4],
     /// The time that a verifier takes for one proof.
@@ -69,6 +71,7 @@ impl Scenario {
             seed: 0,
             ingest_count: 4,
             shares_machines: false,
+            coordinator_cpu_share: 0.0,
             rates: [10_000.0 * MBIT, 10_000.0 * MBIT, 400.0 * MIB, 1_000.0 * MIB],
             verification_time: Duration::from_millis(5),
             dimension: 500_000,

@@ -113,6 +113,10 @@ impl World {
             cluster,
             scenario,
         };
+        for machine in (first_machine..).take(SITE_COUNT as usize) {
+            let factor = 1.0 - world.scenario.coordinator_cpu_share;
+            world.resources.scale_rate(machine, Kind::Cpu, factor);
+        }
         world.inject_fault();
         world
     }

@@ -9,6 +9,7 @@ mod disk_space;
 mod header_entry;
 mod heartbeat_limit;
 mod held_bodies;
+mod idle_cores;
 mod last_bytes;
 mod link_test;
 mod partial_sum;
@@ -137,6 +138,7 @@ pub(crate) struct Ingest {
     unreachable_nodes: UnreachableNodes,
     partners: PartnerLinks,
     disk_space: Arc<DiskSpace>,
+    idle_meter: parking_lot::Mutex<idle_cores::IdleMeter>,
     readers: Arc<Semaphore>,
 }
 
@@ -168,6 +170,7 @@ impl Ingest {
             unreachable_nodes: UnreachableNodes::default(),
             partners: PartnerLinks::new(node),
             disk_space,
+            idle_meter: Default::default(),
             readers: Arc::new(Semaphore::new(reader_count.clamp(2, MAX_READERS))),
         });
         tasks.spawn(ingest.store.spill_bodies());
@@ -233,6 +236,7 @@ impl Ingest {
             has_late_threads: false,
             copy_delays,
             write_rate: self.store.get_write_rate(),
+            idle_millicores: self.idle_meter.lock().measure_millicores(),
             is_disk_slow: (self.replica.get()).is_some_and(|replica| replica.is_disk_slow()),
             is_disk_failing: self.is_disk_failing(),
         }

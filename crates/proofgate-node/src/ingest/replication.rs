@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use proofgate_core::{
     Principal, Signed,
     decision::Verdicts,
-    flow::{CopyContext, Partners},
+    flow::{CopyContext, PartnerLoad, Partners},
     state::BodyReport,
 };
 use proofgate_dataplane::body::{
@@ -25,7 +25,7 @@ use proofgate_transport::{BulkClients, Code, Endpoint, Status};
 use tokio::time::Instant;
 
 use super::{Ingest, reports::SignedReports};
-use crate::{leader_connection::ReceivedView, node::Node};
+use crate::{leader_connection::ReceivedView, node::Node, view::IngestView};
 
 /// The connections to other holders, and what this node has seen of them.
 pub(super) struct PartnerLinks {
@@ -219,14 +219,15 @@ impl UploadPlan for CopyPlan {
 impl Ingest {
     pub(super) fn create_copy_context<'a>(&self, received: &'a ReceivedView) -> CopyContext<'a> {
         let view = &received.view;
+        let describe_load = |node: &IngestView| {
+            let load = PartnerLoad { write_rate: node.write_rate, idle_millicores: node.idle_millicores };
+            (node.endpoint.principal, load)
+        };
         CopyContext {
             own: self.node.principal,
             registry: &view.registry,
             placement: &view.placement,
-            write_rates: view
-                .list_available_ingest()
-                .map(|it| (it.endpoint.principal, it.write_rate))
-                .collect(),
+            loads: view.list_available_ingest().map(describe_load).collect(),
             round_trip: view.get_timeouts().round_trip,
             verifier_sites: &received.verifier_sites,
             copy_count: view.get_copy_count(),
