@@ -1,5 +1,6 @@
 //! Scalars, residues and polynomials. Nothing here knows a round.
 
+pub mod column_sums;
 pub mod combine;
 pub mod field;
 pub mod modulus;

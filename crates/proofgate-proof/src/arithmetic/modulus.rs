@@ -101,22 +101,6 @@ impl Modulus {
         }
     }
 
-    /// Returns whether a sum of `product_count` products of two residues may exceed 64 bits.
-    pub fn may_overflow(self, product_count: usize) -> bool {
-        (u64::from(self.value)
-            .pow(2)
-            .checked_mul(product_count as u64))
-        .is_none()
-    }
-
-    /// Returns the inner product without reduction. `right` is at least as long as `left`.
-    pub fn multiply_vectors(self, left: &[u32], right: &[u32]) -> u128 {
-        match self.may_overflow(left.len()) {
-            false => multiply_residues::<false>(left, right),
-            true => multiply_residues::<true>(left, right),
-        }
-    }
-
     pub fn subtract_vector(self, sums: &mut [u32], terms: &[u32]) {
         subtract_residues(sums, terms, self.value);
     }
@@ -159,9 +143,13 @@ impl Modulus {
 
 /// Packs at most `BLOCK_LEN` values, zero-padded, at `width` bits each.
 pub fn pack_block(values: &[u32], width: u8, output: &mut [u8]) {
+    if values.len() == BLOCK_LEN {
+        BitPacker8x::new().compress(values, output, width);
+        return;
+    }
     let mut padded = [0; BLOCK_LEN];
     padded[..values.len()].copy_from_slice(values);
-    BitPacker8x::new().compress(&padded, output, width);
+    pack_block(&padded, width, output);
 }
 
 /// The inverse of [`pack_block`].
@@ -210,26 +198,5 @@ fn subtract_residues(sums: &mut [u32], terms: &[u32], modulus: u32) {
     for (sum, &term) in sums.iter_mut().zip(terms) {
         let unreduced = sum.wrapping_sub(term);
         *sum = unreduced.min(unreduced.wrapping_add(modulus));
-    }
-}
-
-/// Each 64-bit lane multiplies two residues. If the sum may overflow, that of the high halves recovers it.
-#[multiversion(targets = "simd")]
-fn multiply_residues<const MAY_OVERFLOW: bool>(left: &[u32], right: &[u32]) -> u128 {
-    let ((left_pairs, last), right_pairs) = (left.as_chunks::<2>(), right.as_chunks::<2>().0);
-    let mut wrapped = last.first().map_or(0, |&last| {
-        u64::from(last) * u64::from(right[left.len() - 1])
-    });
-    let mut high = wrapped >> 32;
-    for (&left, &right) in left_pairs.iter().zip(right_pairs) {
-        let [left, right]: [u64; 2] = [bytemuck::cast(left), bytemuck::cast(right)];
-        let low_product = (left & 0xffff_ffff).wrapping_mul(right & 0xffff_ffff);
-        let products = low_product.wrapping_add((left >> 32).wrapping_mul(right >> 32));
-        wrapped = wrapped.wrapping_add(products);
-        high = high.wrapping_add(products >> 32);
-    }
-    match MAY_OVERFLOW {
-        true => (u128::from(high) << 32) + u128::from(wrapped.wrapping_sub(high << 32)),
-        false => wrapped.into(),
     }
 }

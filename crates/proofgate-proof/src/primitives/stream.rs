@@ -71,19 +71,21 @@ impl ResidueStream {
     /// Residue `i` is the low bits of word `i` of the key stream. A word that is not below the
     /// modulus is replaced from a stream of its own, so it does not shift the later residues.
     pub fn fill(&self, start: usize, residues: &mut [u32]) {
-        let (whole, tail) =
-            residues.split_at_mut(residues.len() / WORDS_PER_BLOCK * WORDS_PER_BLOCK);
-        self.fill_rows(start, (whole.len().max(WORDS_PER_BLOCK), 0), whole);
-        if !tail.is_empty() {
-            let mut last = Zeroizing::new([0; WORDS_PER_BLOCK]);
-            self.fill_rows(start + whole.len(), (WORDS_PER_BLOCK, 0), &mut *last);
-            tail.copy_from_slice(&last[..tail.len()]);
-        }
+        let row_len = residues.len().max(1).next_multiple_of(WORDS_PER_BLOCK);
+        self.fill_rows(start, (row_len, 0), residues);
     }
 
     /// Writes rows of `row_len` residues, whose first indices are `start` plus multiples of `stride`.
-    /// All three are multiples of 4.
+    /// All three are multiples of 4. The last row may be shorter.
     pub fn fill_rows(&self, start: usize, (row_len, stride): (usize, usize), residues: &mut [u32]) {
+        let get_index = |offset: usize| start + offset / row_len * stride + offset % row_len;
+        let (residues, tail) =
+            residues.split_at_mut(residues.len() / WORDS_PER_BLOCK * WORDS_PER_BLOCK);
+        if !tail.is_empty() {
+            let mut last = Zeroizing::new([0; WORDS_PER_BLOCK]);
+            self.fill(get_index(residues.len()), &mut *last);
+            tail.copy_from_slice(&last[..tail.len()]);
+        }
         for (row, words) in residues.chunks_mut(row_len).enumerate() {
             write_counters(start + row * stride, words);
         }
@@ -93,8 +95,7 @@ impl ResidueStream {
         if truncate_words(residues, self.get_bit_mask()) >= self.modulus.value {
             for (offset, residue) in residues.iter_mut().enumerate() {
                 if *residue >= self.modulus.value {
-                    *residue = self
-                        .derive_replacement(start + offset / row_len * stride + offset % row_len);
+                    *residue = self.derive_replacement(get_index(offset));
                 }
             }
         }

@@ -4,11 +4,9 @@ use std::array;
 use std::convert::Infallible;
 use std::ops::Range;
 
-use multiversion::multiversion;
-use zeroize::Zeroize;
-
+use crate::arithmetic::column_sums::{ColumnSums, GROUP_LEN, SUM_BITS, TILE_ROW_COUNT};
 use crate::arithmetic::field::Scalar;
-use crate::arithmetic::modulus::{BLOCK_LEN, CHUNK_LEN, Chunk};
+use crate::arithmetic::modulus::{BLOCK_LEN, Chunk};
 use crate::arithmetic::multilinear::Evaluator;
 use crate::arithmetic::unreduced::compute_word_product;
 use crate::layout::segment::SegmentParameters;
@@ -18,16 +16,8 @@ use crate::protocol::seed::MaskSeed;
 /// A link response `z_m` is below `2^241`, so it determines an integer and not only a scalar.
 pub const RESPONSE_BITS: u32 = 241;
 
-/// The rows that share one pass over the column factors. Their bytes stay in the second-level cache.
-const BAND_ROW_COUNT: usize = 8;
-
-/// The rows of `BLOCK_LEN` columns in a [`Chunk`].
-const TILE_ROW_COUNT: usize = CHUNK_LEN / BLOCK_LEN;
-
-/// For two tests, the sums of `BLOCK_LEN` columns times the row factors.
-#[derive(Clone)]
-#[repr(align(64))]
-struct ColumnSums([[u64; BLOCK_LEN]; 2]);
+/// Wider row factors are split into two limbs, since the column sums would be full after a few rows.
+const MAX_LIMB_BITS: u32 = 24;
 
 /// The tensor `r_m`, whose entry at `(row, column)` is `rows[row] * columns[column]`.
 pub struct LinkTest {
@@ -74,60 +64,14 @@ impl LinkTests {
         residues
     }
 
-    /// Returns `<r_m, stream> mod q` for every test. It applies the row factors first, so that each residue is loaded
-    /// once for two tests, and no vector is summed across its lanes.
+    /// Returns `<r_m, stream> mod q` for every test.
     pub fn project_stream(&self, stream: &ResidueStream) -> Vec<u32> {
-        let SegmentParameters {
-            modulus,
-            column_count,
-            ..
-        } = self.parameters;
-        let (dimension, row_count) = (
-            self.parameters.get_dimension(),
-            self.parameters.get_row_count(),
-        );
-        if modulus.may_overflow(row_count) {
-            let Ok(residues) = self.project_range::<Infallible>(0..dimension, |start, chunk| {
-                stream.fill(start, chunk);
-                Ok(())
-            });
-            return residues;
-        }
-        let (tile, mut sums) = (&mut Chunk::new().0, vec![0; self.tests.len()]);
-        let mut column_sums = vec![ColumnSums([[0; BLOCK_LEN]; 2]); self.tests.len().div_ceil(2)];
-        for column in (0..column_count.min(dimension)).step_by(BLOCK_LEN) {
-            for first_row in (0..row_count).step_by(TILE_ROW_COUNT) {
-                let start = first_row * column_count + column;
-                stream.fill_rows(start, (BLOCK_LEN, column_count), &mut **tile);
-                for (row, residues) in tile.chunks_mut(BLOCK_LEN).enumerate() {
-                    residues[dimension
-                        .saturating_sub(start + row * column_count)
-                        .min(BLOCK_LEN)..]
-                        .fill(0);
-                }
-                for (pair, column_sums) in self.tests.chunks(2).zip(&mut column_sums) {
-                    let get_factors = |test: &LinkTest| {
-                        array::from_fn(|row| test.rows[(first_row + row).min(row_count - 1)])
-                    };
-                    add_tile(
-                        &mut column_sums.0,
-                        tile,
-                        [&pair[0], &pair[pair.len() - 1]].map(get_factors),
-                    );
-                }
-            }
-            let column_sums = column_sums.iter_mut().flat_map(|pair| &mut pair.0);
-            for (index, column_sums) in column_sums.enumerate() {
-                if let Some(test) = self.tests.get(index) {
-                    let terms = column_sums.iter().zip(&test.columns[column..]);
-                    sums[index] += terms
-                        .map(|(&sum, &factor)| u128::from(sum) * u128::from(factor))
-                        .sum::<u128>();
-                }
-                column_sums.zeroize();
-            }
-        }
-        sums.into_iter().map(|sum| modulus.reduce(sum)).collect()
+        let (dimension, stride) = (self.parameters.get_dimension(), self.parameters.column_count);
+        let Ok(residues) = self.project_range::<Infallible>(0..dimension, |start, tile| {
+            stream.fill_rows(start, (BLOCK_LEN, stride), tile);
+            Ok(())
+        });
+        residues
     }
 
     /// Returns `sum_m betas[m] * r_m(point)`.
@@ -146,59 +90,59 @@ impl LinkTests {
             .sum()
     }
 
-    /// Returns the terms of `<r_m, vector> mod q` at `indices`, for every test. `fill_chunk` writes
-    /// the vector from an index on, which is a multiple of 256 if `indices` starts at one.
+    /// Returns the terms of `<r_m, vector> mod q` at `indices`, which start at a multiple of `BLOCK_LEN`, for every
+    /// test. `fill_tile` writes the block of the vector that starts at an index, and the blocks of the same columns in
+    /// the next rows. The row factors are applied first, so each residue is loaded once for several tests.
     pub fn project_range<E>(
         &self,
         indices: Range<usize>,
-        mut fill_chunk: impl FnMut(usize, &mut [u32]) -> Result<(), E>,
+        mut fill_tile: impl FnMut(usize, &mut [u32]) -> Result<(), E>,
     ) -> Result<Vec<u32>, E> {
         let SegmentParameters {
             modulus,
             column_count,
             ..
         } = self.parameters;
-        let buffer = &mut Chunk::new().0;
-        let mut sums = vec![0; self.tests.len()];
-        let rows = indices.start / column_count..indices.end.div_ceil(column_count);
-        for band in rows.clone().step_by(BAND_ROW_COUNT) {
-            for column in (0..column_count).step_by(CHUNK_LEN) {
-                for row in band..rows.end.min(band + BAND_ROW_COUNT) {
-                    let [start, end] =
-                        [column, column_count.min(column + CHUNK_LEN)].map(|column| {
-                            (row * column_count + column).clamp(indices.start, indices.end)
-                        });
-                    if start == end {
-                        continue;
+        let bit_len = modulus.get_bit_len();
+        let limb_bits = bit_len.div_ceil(bit_len.div_ceil(MAX_LIMB_BITS));
+        let band_stride = column_count << (SUM_BITS - bit_len - limb_bits);
+        let shifts = (0..bit_len).step_by(limb_bits as usize);
+        let limbs = Vec::from_iter(
+            (0..self.tests.len()).flat_map(|test| shifts.clone().map(move |shift| (test, shift))),
+        );
+        // The last tile may exceed the rows.
+        let rows = indices.start / column_count..indices.end.div_ceil(column_count) + TILE_ROW_COUNT;
+        let mut groups = Vec::from_iter(limbs.chunks(GROUP_LEN).map(|limbs| {
+            let get_factor = |row: usize, index: usize| {
+                let &(test, shift) = limbs.get(index)?;
+                Some(self.tests[test].rows.get(row)? >> shift & ((1 << limb_bits) - 1))
+            };
+            let list_factors = |row| array::from_fn(|it| get_factor(row, it).map_or(0.0, f64::from));
+            (limbs, Vec::from_iter(rows.clone().map(list_factors)), ColumnSums::new())
+        }));
+        let (tile, mut sums) = (&mut Chunk::new().0, vec![0; self.tests.len()]);
+        for first_start in indices.clone().take(column_count).step_by(BLOCK_LEN) {
+            for band_start in (first_start..indices.end).step_by(band_stride) {
+                let band = band_start..indices.end.min(band_start + band_stride);
+                for start in band.step_by(TILE_ROW_COUNT * column_count) {
+                    let count_residues = |row| (indices.end.saturating_sub(start + row * column_count)).min(BLOCK_LEN);
+                    let len = (0..TILE_ROW_COUNT).map(count_residues).sum();
+                    fill_tile(start, &mut tile[..len])?;
+                    tile[len..].fill(0);
+                    for (_, factors, column_sums) in &mut groups {
+                        let factors = factors[start / column_count - rows.start..].first_chunk();
+                        column_sums.add_tile(tile, factors.expect("the rows are padded"));
                     }
-                    let chunk = &mut buffer[..end - start];
-                    fill_chunk(start, chunk)?;
-                    for (sum, test) in sums.iter_mut().zip(&self.tests) {
-                        *sum += modulus
-                            .multiply_vectors(chunk, &test.columns[start - row * column_count..])
-                            * u128::from(test.rows[row]);
+                }
+                for (limbs, _, column_sums) in &mut groups {
+                    for (index, &(test, shift)) in limbs.iter().enumerate() {
+                        let (blocks, _) = self.tests[test].columns.as_chunks();
+                        let factors = &blocks[first_start % column_count / BLOCK_LEN];
+                        sums[test] += column_sums.take_product(index, factors) << shift;
                     }
                 }
             }
         }
         Ok(sums.into_iter().map(|sum| modulus.reduce(sum)).collect())
-    }
-}
-
-/// Adds the rows of `tile`, times the row factors of each of two tests, to the column sums of that test.
-#[multiversion(targets = "simd")]
-fn add_tile(
-    sums: &mut [[u64; BLOCK_LEN]; 2],
-    tile: &[u32; CHUNK_LEN],
-    factors: [[u32; TILE_ROW_COUNT]; 2],
-) {
-    for column in 0..BLOCK_LEN {
-        for test in 0..2 {
-            for row in 0..TILE_ROW_COUNT {
-                let product =
-                    u64::from(tile[row * BLOCK_LEN + column]) * u64::from(factors[test][row]);
-                sums[test][column] = sums[test][column].wrapping_add(product);
-            }
-        }
     }
 }

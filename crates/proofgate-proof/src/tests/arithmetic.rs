@@ -203,16 +203,24 @@ fn branch_free_addition_matches_the_curve_library() {
 }
 
 #[test]
-fn residue_inner_product_is_exact_at_the_largest_values() {
+fn projection_of_any_range_is_exact_at_the_largest_values() {
     for bit_len in 16..=31 {
-        let modulus = Modulus::select(1 << (bit_len - 2)).unwrap();
-        assert_eq!(modulus.get_bit_len(), bit_len);
-        let largest = modulus.value - 1;
-        for len in [0, 1, 2, 4, 5, 33, 256, 257, CHUNK_LEN] {
-            assert_eq!(
-                modulus.multiply_vectors(&vec![largest; len], &[largest; CHUNK_LEN]),
-                len as u128 * u128::from(largest).pow(2)
-            );
+        let parameters = Parameters::new(5_000_001, 1, 1, 1 << (bit_len - 2), 3).unwrap();
+        let segment = &parameters.get_segments()[0];
+        assert_eq!(segment.modulus.get_bit_len(), bit_len);
+        assert!(segment.get_row_count() > 256);
+        let (mut link_tests, largest) = (LinkTests::new(segment, &[4; 32]), segment.modulus.value - 1);
+        for test in &mut link_tests.tests {
+            test.rows.fill(largest);
+            test.columns.fill(largest);
+        }
+        for indices in [0..0, 256..257, 768..95_232, 512..5_000_001] {
+            let expected = segment.modulus.reduce(indices.len() as u128 * u128::from(largest).pow(3));
+            let projection = link_tests.project_range::<()>(indices, |_, tile| {
+                tile.fill(largest);
+                Ok(())
+            });
+            assert_eq!(projection, Ok(vec![expected; link_tests.tests.len()]));
         }
     }
 }

@@ -135,8 +135,10 @@ impl Projector {
             let end = segment
                 .get_dimension()
                 .min(start + packed.len() / block_byte_len * BLOCK_LEN);
-            let terms = tests.project_range(start..end, |index, chunk| {
-                modulus.unpack(packed, index - start, chunk)
+            let terms = tests.project_range(start..end, |index, tile| {
+                let indices = (index - start..).step_by(segment.column_count);
+                (indices.zip(tile.chunks_mut(BLOCK_LEN)))
+                    .try_for_each(|(index, block)| modulus.unpack(packed, index, block))
             })?;
             modulus.add_vector(&mut projection.segments[segment.index].residues, &terms);
             Ok(())
