@@ -5,7 +5,7 @@
 //! | Party | Call | Result |
 //! |---|---|---|
 //! | Bank | [`prove`] | commitment, proof and masked update |
-//! | Storage of the masked update | [`project`] or [`Projector`], [`MaskedSum`] | a [`Projection`]; the masked sum |
+//! | Storage of the masked update | [`project`] or [`Projector`], [`sum_terms`] or [`MaskedSum`] | a [`Projection`]; the masked sum |
 //! | Verifier | [`verify_batch`] | one [`MaskClaim`] per subset |
 //! | Holder of a subset key | [`MaskClaim::check`], [`MaskSum`] | match or mismatch; the mask sum |
 //! | Coordinator | [`unmask`] | the [`Aggregate`] |
@@ -38,6 +38,7 @@ pub use aggregation::aggregate::{Aggregate, audit, unmask, unmask_shards};
 pub use aggregation::commitment_sum::CommitmentSum;
 pub use aggregation::mask_sum::MaskSum;
 pub use aggregation::masked_sum::MaskedSum;
+pub use aggregation::packed_sum::{PackedTerm, append_range, sum_terms};
 pub use error::{AuditError, KeyError, ParameterError, ProveError, SumError, VerifyError};
 pub use layout::multiplier::Multiplier;
 pub use layout::parameters::{Parameters, RoundContext};

@@ -6,7 +6,9 @@
 
 use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
-use proofgate_core::{flow::PartnerLoad,closing::*, decision::*, detector::*, state::*, timeouts::*, *};
+use proofgate_core::{
+    closing::*, decision::*, detector::*, flow::PartnerLoad, state::*, timeouts::*, *,
+};
 
 use crate::{
     folds::Folds,
@@ -91,7 +93,10 @@ impl View {
             .collect();
         Self {
             registry: registry.clone(),
-            loads: available.into_iter().map(|it| (it, PartnerLoad::default())).collect(),
+            loads: available
+                .into_iter()
+                .map(|it| (it, PartnerLoad::default()))
+                .collect(),
             busy_nodes: Vec::new(),
             verifier_sites: VerifierSites::new(&sites, &sites),
             placement,
@@ -196,13 +201,17 @@ impl World {
             [Kind::Inbound, Kind::Cpu, Kind::Disk].map(|it| self.get_delay(node, it));
         let is_coordinator = node.role == Role::Coordinator;
         let is_backlogged = self.has_backlog(node) || disk + cpu > Duration::from_millis(500);
-        let idle_millicores = (self.resources.get_idle_cores(self.nodes[&node].machine) * 1e3) as u32;
+        let idle_millicores =
+            (self.resources.get_idle_cores(self.nodes[&node].machine) * 1e3) as u32;
         let (uploads, state) = (self.list_uploads(node), self.get_node(node));
         let mut heartbeat = Heartbeat {
             received_at: Duration::ZERO,
             copy_delays: state.partners.list_delays(instant),
             coordinator_delays: state.coordinator_delays.clone().into_iter().collect(),
-            load: PartnerLoad { write_rate: state.write_rate as u32, idle_millicores },
+            load: PartnerLoad {
+                write_rate: state.write_rate as u32,
+                idle_millicores,
+            },
             is_saturated: state.admission.get_backlog().is_some(),
             is_disk_slow: is_coordinator && disk >= SLOW_SYNC_DURATION,
             is_overloaded: is_coordinator && inbound + cpu + 2 * disk >= get_timeouts().slow_header,

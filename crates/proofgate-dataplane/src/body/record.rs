@@ -148,15 +148,20 @@ impl Record {
     /// Returns `range` of the body, of which the node has every block. A corrupt body is discarded, and gives `None`.
     /// It blocks if the body is spilled.
     pub(super) fn read_range(&self, range: Range<usize>) -> Option<Bytes> {
+        Some(match &self.read_pieces(range)?[..] {
+            [piece] => piece.clone(),
+            pieces => pieces.concat().into(),
+        })
+    }
+
+    /// Does the same without a copy, with one piece per block.
+    pub(super) fn read_pieces(&self, range: Range<usize>) -> Option<Vec<Bytes>> {
         let indices = range.start / BLOCK_BYTES..range.end.div_ceil(BLOCK_BYTES);
         let pieces = indices.map(|index| {
             let (block, start) = (self.read_block(index)?, index * BLOCK_BYTES);
             Some(block.slice(range.start.saturating_sub(start)..block.len().min(range.end - start)))
         });
-        Some(match &pieces.collect::<Option<Vec<_>>>()?[..] {
-            [piece] => piece.clone(),
-            pieces => pieces.concat().into(),
-        })
+        pieces.collect()
     }
 
     fn get_block_length(&self, index: usize) -> usize {

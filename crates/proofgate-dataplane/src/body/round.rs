@@ -116,10 +116,10 @@ impl RoundBodies {
         }
     }
 
-    /// Does the same as [`Self::read_body`] for a `range` of the masked update.
-    pub fn read_masked_update(&self, id: SubmissionId, range: Range<usize>) -> Option<Bytes> {
+    /// Returns `range` of the masked update, which contains it, in the pieces in which it is stored. Otherwise it is like [`Self::read_body`].
+    pub fn read_masked_update(&self, id: SubmissionId, range: Range<usize>) -> Option<Vec<Bytes>> {
         let start = Body::get_proof_end(&self.context.parameters);
-        self.read_body(id, start + range.start..start + range.end)
+        (self.find_stored(id)?).read_pieces(start + range.start..start + range.end)
     }
 
     pub(super) fn open_entry(&self, id: SubmissionId) -> Arc<Entry> {

@@ -64,7 +64,13 @@ async fn holders_return_the_bytes_and_the_projection_from_memory_and_from_files(
             assert!(bodies.contains(id));
             assert!(bodies.read_proof(id) == expected, "dimension {dimension}");
             let range = masked_update.len() / 3..masked_update.len() - 1;
-            assert!(bodies.read_masked_update(id, range.clone()).unwrap() == masked_update[range]);
+            assert!(
+                bodies
+                    .read_masked_update(id, range.clone())
+                    .unwrap()
+                    .concat()
+                    == masked_update[range]
+            );
         }
     }
 }

@@ -40,7 +40,10 @@ impl IdleMeter {
 fn read_idle_ticks() -> Option<u64> {
     use rustix::thread::{CpuSet, sched_getaffinity};
 
-    let (cores, text) = (sched_getaffinity(None), std::fs::read_to_string("/proc/stat"));
+    let (cores, text) = (
+        sched_getaffinity(None),
+        std::fs::read_to_string("/proc/stat"),
+    );
     let cores = cores.ok()?;
     let is_usable = |core| core < CpuSet::MAX_CPU && cores.is_set(core);
     Some(sum_idle_ticks(&text.ok()?, is_usable))
@@ -75,10 +78,11 @@ mod tests {
     #[test]
     fn average_follows_a_change_within_seconds() {
         let (mut meter, start) = (IdleMeter::default(), Instant::now());
-        let averages = [(0, 0), (2_000, 600), (2_500, 650), (3_500, 750)].map(|(ms, tick_count)| {
-            meter.record_sample(start + Duration::from_millis(ms), tick_count);
-            meter.idle_cores
-        });
+        let averages =
+            [(0, 0), (2_000, 600), (2_500, 650), (3_500, 750)].map(|(ms, tick_count)| {
+                meter.record_sample(start + Duration::from_millis(ms), tick_count);
+                meter.idle_cores
+            });
         assert_eq!(averages, [0.0, 3.0, 2.0, 1.0]);
     }
 }

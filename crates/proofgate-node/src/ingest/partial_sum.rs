@@ -1,10 +1,12 @@
 //! Adds a range of this node's share of a fold.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::FutureExt;
-use proofgate_core::Principal;
+use proofgate_core::{Principal, SubmissionId};
+use proofgate_dataplane::body::RoundBodies;
+use proofgate_proof::{Multiplier, PackedTerm, sum_terms};
 use proofgate_transport::{Router, Status};
 use tokio::sync::Semaphore;
 
@@ -12,8 +14,11 @@ use super::Ingest;
 use crate::{
     failpoint,
     node::{run_blocking, to_retry},
-    sums::{LocalHolder, Reducer, SourcedSums, SumRange, TiledSum, check_blocks},
+    sums::{FoldJob, LocalHolder, Reducer, SourcedSums, SumRange, check_blocks},
 };
+
+/// The bodies of one pass. The ranges of those that were spilled are in memory at once.
+const MAX_TERM_COUNT: usize = 32;
 
 struct ShareAdder {
     ingest: Arc<Ingest>,
@@ -63,27 +68,59 @@ impl ShareAdder {
             },
         };
         let permit = self.threads.clone().acquire_owned().await;
-        let (sum, missing) = run_blocking(move || {
-            let (_permit, mut sum) = (permit, TiledSum::new(parameters, blocks));
-            if let Some(encoded) = sourced_sum {
-                sum.add_encoded(&encoded);
+        let sum = run_blocking(move || {
+            let _permit = permit;
+            add_share(&bodies, &job, blocks, sourced_sum)
+        });
+        match sum.await {
+            Ok(sum) => Ok(Ok(failpoint::flip_bit("wrong_sum", sum).into())),
+            Err(missing) => {
+                self.ingest.report_lost(round, &missing).await;
+                Err(to_retry(format!(
+                    "this node lacks {} bodies",
+                    missing.len()
+                )))
             }
-            let ids = job.shares.iter().flat_map(|(_, ids)| ids.iter().copied());
-            let held = ids.filter(|id| !job.sources.contains_key(&id.bank));
-            let missing = Vec::from_iter(held.filter(|&id| {
-                failpoint::trigger("sum_read");
-                let read_piece = |bytes| bodies.read_masked_update(id, bytes);
-                sum.add_update(read_piece, job.get_multiplier(id.bank))
-                    .is_none()
-            }));
-            (sum.encode(), missing)
-        })
-        .await;
-        if missing.is_empty() {
-            return Ok(Ok(failpoint::flip_bit("wrong_sum", sum).into()));
         }
-        self.ingest.report_lost(round, &missing).await;
-        let message = format!("this node lacks {} bodies", missing.len());
-        Err(to_retry(message))
+    }
+}
+
+/// Returns the encoded `blocks` of `sourced_sum` plus the other bodies of `job`, or those that are missing or malformed.
+fn add_share(
+    bodies: &RoundBodies,
+    job: &FoldJob,
+    blocks: Range<usize>,
+    sourced_sum: Option<Bytes>,
+) -> Result<Vec<u8>, Vec<SubmissionId>> {
+    let parameters = &bodies.context.parameters;
+    let ids = job.shares.iter().flat_map(|(_, ids)| ids.iter().copied());
+    let mut updates = (ids.filter(|id| !job.sources.contains_key(&id.bank))).map(|id| {
+        failpoint::trigger("sum_read");
+        let bytes = parameters.get_packed_range(blocks.clone());
+        (id, bodies.read_masked_update(id, bytes))
+    });
+    let mut sum: Option<Vec<u8>> = None;
+    loop {
+        let batch = Vec::from_iter(updates.by_ref().take(MAX_TERM_COUNT));
+        let mut terms = Vec::from_iter(batch.iter().map(|(id, pieces)| {
+            let pieces = pieces.iter().flatten().map(|piece| &piece[..]);
+            PackedTerm::from_update(pieces, job.get_multiplier(id.bank))
+        }));
+        terms.extend(match &sum {
+            Some(earlier) => Some(PackedTerm::from_range(earlier)),
+            None => (sourced_sum.as_ref()).map(|sourced| {
+                PackedTerm::from_sum(parameters, sourced, blocks.clone(), Multiplier::ONE)
+            }),
+        });
+        match sum_terms(parameters, blocks.clone(), terms) {
+            Ok(total) if batch.len() < MAX_TERM_COUNT => return Ok(total),
+            Ok(total) => sum = Some(total),
+            // This node has encoded the last term, so the index is that of a body.
+            Err(index) => {
+                let (failed, later) = (batch[index].0, batch.into_iter().skip(index + 1));
+                let missing = (later.chain(updates)).filter(|(_, pieces)| pieces.is_none());
+                return Err(Vec::from_iter(missing.map(|(id, _)| id).chain([failed])));
+            }
+        }
     }
 }

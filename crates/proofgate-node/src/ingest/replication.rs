@@ -220,7 +220,10 @@ impl Ingest {
     pub(super) fn create_copy_context<'a>(&self, received: &'a ReceivedView) -> CopyContext<'a> {
         let view = &received.view;
         let describe_load = |node: &IngestView| {
-            let load = PartnerLoad { write_rate: node.write_rate, idle_millicores: node.idle_millicores };
+            let load = PartnerLoad {
+                write_rate: node.write_rate,
+                idle_millicores: node.idle_millicores,
+            };
             (node.endpoint.principal, load)
         };
         CopyContext {

@@ -15,13 +15,13 @@ use proofgate_core::{
     folding::{ClassSum, FoldError, FoldWork, SiteShares},
     timeouts::SUM_WINDOW_BYTES,
 };
-use proofgate_proof::{MaskedSum, Multiplier, Parameters};
+use proofgate_proof::{MaskedSum, Multiplier, PackedTerm, Parameters, append_range, sum_terms};
 use proofgate_transport::Endpoint;
 use tokio::time::Instant;
 
 use super::{
     messages::{BodySource, ComputeFold, FoldJob, ReduceRange},
-    ranges::{RANGE_BYTES, add_parts, count_bytes, split_blocks},
+    ranges::{RANGE_BYTES, count_bytes, list_terms, split_blocks},
 };
 use crate::node::{Node, run_computation};
 
@@ -129,7 +129,7 @@ impl FoldComputation<'_> {
     }
 
     /// Returns the encoding of the bodies of `pairs`, of which there is one or more, plus multiples of the encoded
-    /// sums in `base`. Only the ranges in flight are held unpacked.
+    /// sums in `base`.
     async fn compute_sum(
         &self,
         pairs: &[JobPair],
@@ -144,24 +144,25 @@ impl FoldComputation<'_> {
             async move {
                 let (parts, base) = tokio::try_join!(parts, base)?;
                 run_computation(count_bytes(&parts), move || {
-                    let sum = add_parts(&parameters, blocks, &parts);
-                    let mut sum = sum.map_err(FoldError::Holder)?;
-                    let merged = (base.iter())
-                        .try_for_each(|(term, multiplier)| sum.merge_encoded(term, *multiplier));
-                    merged
-                        .map(|()| sum.encode())
-                        .or(Err(FoldError::BaseMissing))
+                    let mut terms = list_terms(&parts);
+                    terms.extend(base.iter().map(|(sum, multiplier)| {
+                        PackedTerm::from_sum(&parameters, sum, blocks.clone(), *multiplier)
+                    }));
+                    sum_terms(&parameters, blocks, terms).map_err(|index| {
+                        (parts.get(index))
+                            .map_or(FoldError::BaseMissing, |it| FoldError::Holder(it.0))
+                    })
                 })
                 .await
             }
         }));
         let ranges = stream::iter(ranges).buffered(MAX_CONCURRENT_RANGES.div_ceil(pairs.len()));
         let encoded = Vec::with_capacity(MaskedSum::get_encoded_len(&parameters));
-        let append_range = async |mut encoded: Vec<u8>, range: Vec<u8>| {
-            MaskedSum::append_encoding(&mut encoded, &range);
+        let append = async |mut encoded: Vec<u8>, range: Vec<u8>| {
+            append_range(&mut encoded, &range);
             Ok(encoded)
         };
-        ranges.try_fold(encoded, append_range).await
+        ranges.try_fold(encoded, append).await
     }
 
     /// Returns the range with `index` from one site of `pair`, with its sender, if the other site's has the same hash.

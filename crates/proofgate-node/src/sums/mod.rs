@@ -10,11 +10,9 @@ mod ranges;
 mod reducer;
 mod shared_work;
 mod sourced;
-mod tiled_sum;
 
 pub(crate) use increment::{FoldComputation, OpenCalls, find_sum};
 pub use messages::{BodySource, ComputeFold, FoldJob, ReduceRange, SumRange};
 pub(crate) use ranges::{MAX_RANGE_BYTES, check_blocks};
 pub(crate) use reducer::{LocalHolder, Reducer};
 pub(crate) use sourced::SourcedSums;
-pub(crate) use tiled_sum::TiledSum;

@@ -1,10 +1,10 @@
-//! The ranges into which a sum is split, and the addition of the parts that nodes return for one.
+//! The ranges into which a sum is split.
 
 use std::ops::Range;
 
 use bytes::Bytes;
 use proofgate_core::Principal;
-use proofgate_proof::{MaskedSum, Parameters};
+use proofgate_proof::{PackedTerm, Parameters};
 use proofgate_transport::Status;
 
 /// A shorter range costs more in calls than it saves in traffic; a longer one delays the pipeline.
@@ -39,21 +39,9 @@ pub(crate) fn check_blocks(parameters: &Parameters, blocks: &Range<usize>) -> Re
     })
 }
 
-/// Returns the sum of `parts`, of which there is at least one. Each is the encoding of `blocks`, with its sender.
-/// The error is the sender of a malformed one.
-pub(super) fn add_parts(
-    parameters: &Parameters,
-    blocks: Range<usize>,
-    parts: &[(Principal, Bytes)],
-) -> Result<MaskedSum, Principal> {
-    let mut decoded = parts.iter().map(|(sender, part)| {
-        MaskedSum::decode_range(parameters, blocks.clone(), part).or(Err(*sender))
-    });
-    let mut sum = decoded.next().expect("a job has a share")?;
-    for part in decoded {
-        sum.merge(&part?);
-    }
-    Ok(sum)
+/// Lists the encoded ranges of `parts`, each of which is with its sender, as the terms of a sum.
+pub(super) fn list_terms(parts: &[(Principal, Bytes)]) -> Vec<PackedTerm<'_>> {
+    Vec::from_iter(parts.iter().map(|(_, part)| PackedTerm::from_range(part)))
 }
 
 pub(super) fn count_bytes(parts: &[(Principal, Bytes)]) -> usize {

@@ -7,12 +7,12 @@ use futures::future::{BoxFuture, try_join_all};
 use proofgate_core::{
     Digest, Principal, SubmissionId, protobuf::Message, timeouts::NODE_DOWN_TIMEOUT,
 };
-use proofgate_proof::Parameters;
+use proofgate_proof::{Parameters, sum_terms};
 use proofgate_transport::{Endpoint, Peer, Status};
 
 use super::{
     messages::{FoldJob, ReduceRange, SumRange},
-    ranges::{add_parts, check_blocks, count_bytes},
+    ranges::{check_blocks, count_bytes, list_terms},
     shared_work::{PartResult, SharedWork},
 };
 use crate::{
@@ -98,7 +98,8 @@ impl Reducer {
             return Ok(part.clone());
         }
         run_computation(count_bytes(&parts), move || {
-            Ok(add_parts(&parameters, blocks, &parts)?.encode().into())
+            let sum = sum_terms(&parameters, blocks, list_terms(&parts));
+            sum.map(Bytes::from).map_err(|index| parts[index].0)
         })
         .await
     }

@@ -223,7 +223,7 @@ mod tests {
             upload_count: 0,
             is_busy: false,
             write_rate: 0,
-idle_millicores: 0,
+            idle_millicores: 0,
             silent_ms: 0,
             capabilities: Default::default(),
             raft_id: None,

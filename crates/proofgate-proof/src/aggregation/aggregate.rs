@@ -174,10 +174,7 @@ pub fn unmask_shards(
 ) -> Result<Aggregate, SumError> {
     let all_blocks = parameters.list_blocks();
     let is_whole = |sum: &&MaskSum| sum.parameters == *parameters && sum.blocks == all_blocks;
-    if masked_sum.parameters != *parameters
-        || masked_sum.get_blocks() != all_blocks
-        || !mask_sums.iter().all(is_whole)
-    {
+    if masked_sum.parameters != *parameters || !mask_sums.iter().all(is_whole) {
         return Err(SumError::ParameterMismatch);
     }
     let mut remainder = &mut masked_sum.residues[..];

@@ -4,3 +4,4 @@ pub mod aggregate;
 pub mod commitment_sum;
 pub mod mask_sum;
 pub mod masked_sum;
+pub mod packed_sum;

@@ -29,7 +29,11 @@ impl ColumnSums {
     }
 
     /// Adds each row of `tile`, times each of its `factors`.
-    pub fn add_tile(&mut self, tile: &[u32; CHUNK_LEN], factors: &[[f64; GROUP_LEN]; TILE_ROW_COUNT]) {
+    pub fn add_tile(
+        &mut self,
+        tile: &[u32; CHUNK_LEN],
+        factors: &[[f64; GROUP_LEN]; TILE_ROW_COUNT],
+    ) {
         add_products(&mut self.0, tile, *factors);
     }
 

@@ -122,7 +122,7 @@ impl Parameters {
     }
 }
 
-pub fn assert_within(blocks: &Range<usize>, outer: &Range<usize>) {
+fn assert_within(blocks: &Range<usize>, outer: &Range<usize>) {
     assert!(
         [outer.start, blocks.start, blocks.end, outer.end].is_sorted(),
         "blocks {blocks:?} are not within {outer:?}"

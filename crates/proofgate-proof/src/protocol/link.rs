@@ -66,7 +66,10 @@ impl LinkTests {
 
     /// Returns `<r_m, stream> mod q` for every test.
     pub fn project_stream(&self, stream: &ResidueStream) -> Vec<u32> {
-        let (dimension, stride) = (self.parameters.get_dimension(), self.parameters.column_count);
+        let (dimension, stride) = (
+            self.parameters.get_dimension(),
+            self.parameters.column_count,
+        );
         let Ok(residues) = self.project_range::<Infallible>(0..dimension, |start, tile| {
             stream.fill_rows(start, (BLOCK_LEN, stride), tile);
             Ok(())
@@ -111,21 +114,29 @@ impl LinkTests {
             (0..self.tests.len()).flat_map(|test| shifts.clone().map(move |shift| (test, shift))),
         );
         // The last tile may exceed the rows.
-        let rows = indices.start / column_count..indices.end.div_ceil(column_count) + TILE_ROW_COUNT;
+        let rows =
+            indices.start / column_count..indices.end.div_ceil(column_count) + TILE_ROW_COUNT;
         let mut groups = Vec::from_iter(limbs.chunks(GROUP_LEN).map(|limbs| {
             let get_factor = |row: usize, index: usize| {
                 let &(test, shift) = limbs.get(index)?;
                 Some(self.tests[test].rows.get(row)? >> shift & ((1 << limb_bits) - 1))
             };
-            let list_factors = |row| array::from_fn(|it| get_factor(row, it).map_or(0.0, f64::from));
-            (limbs, Vec::from_iter(rows.clone().map(list_factors)), ColumnSums::new())
+            let list_factors =
+                |row| array::from_fn(|it| get_factor(row, it).map_or(0.0, f64::from));
+            (
+                limbs,
+                Vec::from_iter(rows.clone().map(list_factors)),
+                ColumnSums::new(),
+            )
         }));
         let (tile, mut sums) = (&mut Chunk::new().0, vec![0; self.tests.len()]);
         for first_start in indices.clone().take(column_count).step_by(BLOCK_LEN) {
             for band_start in (first_start..indices.end).step_by(band_stride) {
                 let band = band_start..indices.end.min(band_start + band_stride);
                 for start in band.step_by(TILE_ROW_COUNT * column_count) {
-                    let count_residues = |row| (indices.end.saturating_sub(start + row * column_count)).min(BLOCK_LEN);
+                    let count_residues = |row| {
+                        (indices.end.saturating_sub(start + row * column_count)).min(BLOCK_LEN)
+                    };
                     let len = (0..TILE_ROW_COUNT).map(count_residues).sum();
                     fill_tile(start, &mut tile[..len])?;
                     tile[len..].fill(0);

@@ -209,13 +209,16 @@ fn projection_of_any_range_is_exact_at_the_largest_values() {
         let segment = &parameters.get_segments()[0];
         assert_eq!(segment.modulus.get_bit_len(), bit_len);
         assert!(segment.get_row_count() > 256);
-        let (mut link_tests, largest) = (LinkTests::new(segment, &[4; 32]), segment.modulus.value - 1);
+        let (mut link_tests, largest) =
+            (LinkTests::new(segment, &[4; 32]), segment.modulus.value - 1);
         for test in &mut link_tests.tests {
             test.rows.fill(largest);
             test.columns.fill(largest);
         }
         for indices in [0..0, 256..257, 768..95_232, 512..5_000_001] {
-            let expected = segment.modulus.reduce(indices.len() as u128 * u128::from(largest).pow(3));
+            let expected = segment
+                .modulus
+                .reduce(indices.len() as u128 * u128::from(largest).pow(3));
             let projection = link_tests.project_range::<()>(indices, |_, tile| {
                 tile.fill(largest);
                 Ok(())

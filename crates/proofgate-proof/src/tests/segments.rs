@@ -389,31 +389,48 @@ fn projector_gives_one_result_for_any_chunk_length() {
 fn sums_of_ranges_merge_into_the_whole_sum() {
     let (round, updates) = prove_mixed(2);
     let parameters = &round.context.parameters;
-    let (whole, mask_sums, _) = round.sum_updates(&updates);
+    let (whole, ..) = round.sum_updates(&updates);
     let block_count = parameters.get_block_count();
-    for range_len in [1, 2, 3, 7, block_count] {
-        let (mut merged, mut encoded) = (MaskedSum::new(parameters), Vec::new());
+    let (one, weight, encoded_whole) =
+        (Multiplier::ONE, Multiplier::from_weight(5), whole.encode());
+    let mut expected = whole.clone();
+    expected.merge(&whole);
+    expected
+        .add_multiple(&updates[0].masked_update, weight)
+        .unwrap();
+    for (range_len, piece_len) in [(1, 1), (2, 700), (3, 4_097), (7, 33), (block_count, 5_000)] {
+        let mut encoded = Vec::new();
         for start in (0..block_count).step_by(range_len) {
             let blocks: Range<_> = start..block_count.min(start + range_len);
-            let mut sum = MaskedSum::new_range(parameters, blocks.clone());
-            for update in &updates {
-                sum.add(&update.masked_update[parameters.get_packed_range(blocks.clone())])
-                    .unwrap();
-            }
-            let mut extracted = MaskedSum::new_range(parameters, blocks.clone());
-            extracted
-                .merge_encoded(&whole.encode(), crate::Multiplier::ONE)
-                .unwrap();
-            assert_eq!(sum.encode(), extracted.encode());
-            MaskedSum::append_encoding(&mut encoded, &sum.encode());
-            assert_eq!(
-                unmask(parameters, &sum, &mask_sums).is_ok(),
-                range_len == block_count
-            );
-            merged.merge(&MaskedSum::decode_range(parameters, blocks, &sum.encode()).unwrap());
+            let add_terms = |terms| sum_terms(parameters, blocks.clone(), terms);
+            let to_term = |index: usize, multiplier| {
+                let bytes =
+                    &updates[index].masked_update[parameters.get_packed_range(blocks.clone())];
+                PackedTerm::from_update(bytes.chunks(piece_len), multiplier)
+            };
+            let range = add_terms(vec![to_term(0, one), to_term(1, one)]).unwrap();
+            let terms = vec![
+                PackedTerm::from_range(&range),
+                PackedTerm::from_sum(parameters, &encoded_whole, blocks.clone(), one),
+                to_term(0, weight),
+            ];
+            let sum = sum_terms(parameters, blocks.clone(), terms).unwrap();
+            append_range(&mut encoded, &sum);
         }
-        assert_eq!(merged.encode(), whole.encode());
-        assert_eq!(encoded, whole.encode());
+        assert_eq!(encoded, expected.encode());
+    }
+    let (length, mut defective) = (encoded_whole.len(), vec![encoded_whole.clone(); 5]);
+    defective[0][0] += 1;
+    defective[1][1..33].fill(255);
+    defective[2][length - 1] = 1;
+    defective[3].push(0);
+    defective[4].pop();
+    for encoded in &defective {
+        let whole_term = PackedTerm::from_sum(parameters, encoded, 0..block_count, one);
+        for term in [PackedTerm::from_range(encoded), whole_term] {
+            let terms = vec![PackedTerm::from_range(&encoded_whole), term];
+            assert_eq!(sum_terms(parameters, 0..block_count, terms), Err(1));
+        }
     }
     // An error in the last segment reverts the segments before it.
     let (mut sum, mut malformed) = (whole.clone(), updates[0].masked_update.clone());
@@ -456,11 +473,4 @@ fn released_shards_unmask_as_whole_sums_do() {
         unmask_shards(parameters, masked_sum, &[&mask_sums[0]], |_| release(0)),
         Err(SumError::ParameterMismatch)
     );
-}
-
-#[test]
-#[should_panic(expected = "blocks 1..3 are not within 0..2")]
-fn sum_refuses_to_merge_blocks_that_it_lacks() {
-    let parameters = create_round(&MIXED).context.parameters;
-    MaskedSum::new_range(&parameters, 0..2).merge(&MaskedSum::new_range(&parameters, 1..3));
 }

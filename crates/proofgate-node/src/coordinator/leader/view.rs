@@ -184,7 +184,7 @@ impl Leader {
                         upload_count: load.upload_count,
                         is_busy: heartbeat.is_overloaded || load.is_saturated,
                         write_rate: load.write_rate,
-idle_millicores: load.idle_millicores,
+                        idle_millicores: load.idle_millicores,
                         silent_ms,
                         capabilities: assessment.nodes[&node],
                         raft_id: load.raft_id.filter(|_| node.role == Role::Coordinator),
