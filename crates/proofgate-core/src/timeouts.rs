@@ -15,7 +15,7 @@ pub use self::{
     bodies::*,
     calls::*,
     election::ElectionTimer,
-    estimate::{AdaptiveTimeout, Backoff, SteadyDelay},
+    estimate::{AdaptiveTimeout, Backoff, SteadyDelay, UsualDelay},
 };
 pub use crate::settings::MIN_SILENCE_TIMEOUT;
 
@@ -223,15 +223,18 @@ impl Timeouts {
 
     /// Returns the time after which further key holders are asked for the claims of `byte_count` bytes of
     /// bodies. `first_latency` is that of the first holder, which has the most to check and shows the load.
+    /// So does `usual_latency`, that of the earlier batches, also while the first holder has not answered.
     pub fn compute_claim_hedge_delay(
         &self,
         byte_count: usize,
         first_latency: Option<Duration>,
+        usual_latency: Duration,
     ) -> Duration {
         const MARGIN: Duration = Duration::from_millis(20);
         // A hedge repeats the checks, so an idle first holder must not make a busy one seem late.
         let work = Duration::from_secs_f64(byte_count as f64 / MIN_CHECK_RATE);
-        MARGIN + 2 * (self.round_trip + work + first_latency.unwrap_or(MARGIN))
+        let expected = self.round_trip + work + first_latency.unwrap_or(MARGIN);
+        MARGIN + (2 * expected).max((4 * usual_latency).min(NODE_DOWN_TIMEOUT))
     }
 
     /// Returns the time for which the header of a small body waits to share the entry of its batch.

@@ -6,12 +6,12 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryFutureExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use proofgate_core::{
     CoordinatorId, Principal, RoundId, Signed,
     decision::{Agreement, ClaimChecks, ClaimTally, DecisionContext},
-    timeouts::{CLAIM_CHECK_TIMEOUT, NODE_DOWN_TIMEOUT},
+    timeouts::{CLAIM_CHECK_TIMEOUT, NODE_DOWN_TIMEOUT, UsualDelay},
 };
 use proofgate_proto::get_endpoint;
 use proofgate_transport::{Endpoint, Status};
@@ -33,6 +33,8 @@ pub(crate) struct ClaimClient {
     pub local: OnceLock<LocalKeyHolder>,
     /// When each key holder last failed, or answered later than the others.
     late_at: Mutex<HashMap<CoordinatorId, Instant>>,
+    /// That of the key holders' answers. While all are saturated, a hedge would only add to their work.
+    latency: Mutex<UsualDelay>,
 }
 
 /// The checks of one batch. Dropping it cancels the calls.
@@ -43,7 +45,7 @@ pub(crate) struct ClaimRun<'a> {
     /// The key holders, best first.
     holders: Vec<Endpoint>,
     byte_count: usize,
-    running: FuturesUnordered<BoxFuture<'static, (CoordinatorId, <Answer as Future>::Output)>>,
+    running: FuturesUnordered<BoxFuture<'a, (CoordinatorId, <Answer as Future>::Output)>>,
     first_latency: Option<Duration>,
 }
 
@@ -54,6 +56,7 @@ impl ClaimClient {
             leader_connection: leader_connection.clone(),
             local: OnceLock::new(),
             late_at: Mutex::default(),
+            latency: Mutex::default(),
         })
     }
 
@@ -118,14 +121,21 @@ impl ClaimRun<'_> {
             let holder = self.holders.iter().find(|holder| to_id(holder) == id);
             let holder = holder.expect("the tally asks the listed holders").clone();
             let answer = client.ask_holder(holder, CheckMaskClaims { round, request });
-            self.running
-                .push(answer.map(move |answer| (id, answer)).boxed());
+            let asked_at = Instant::now();
+            let answer =
+                answer.inspect_ok(move |_| client.latency.lock().record_delay(asked_at.elapsed()));
+            (self.running).push(answer.map(move |answer| (id, answer)).boxed());
             awaited.insert(id);
         }
         let (is_exhausted, start) = (self.running.is_empty(), Instant::now());
         let timeouts = client.leader_connection.get_state().view.get_timeouts();
+        let usual_latency = client.latency.lock().get_delay();
         while !self.tally.is_settled()
-            && let delay = timeouts.compute_claim_hedge_delay(self.byte_count, self.first_latency)
+            && let delay = timeouts.compute_claim_hedge_delay(
+                self.byte_count,
+                self.first_latency,
+                usual_latency,
+            )
             && let Ok(Some((id, answer))) = timeout_at(start + delay, self.running.next()).await
         {
             match answer.map(|signed| self.tally.record(id, signed)) {

@@ -1,6 +1,9 @@
 //! Timeouts that follow measured delays, and the backoff between retries.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 /// A timeout is this many times the longest recent delay.
 const DELAY_FACTOR: u32 = 3;
@@ -73,6 +76,29 @@ impl SteadyDelay {
     }
 }
 
+/// The median of the latest operations on several peers, which one slow peer cannot raise.
+#[derive(Clone, Debug, Default)]
+pub struct UsualDelay {
+    delays: VecDeque<Duration>,
+}
+
+impl UsualDelay {
+    const SAMPLE_COUNT: usize = 15;
+
+    /// Records an operation that has completed.
+    pub fn record_delay(&mut self, delay: Duration) {
+        self.delays.push_front(delay);
+        self.delays.truncate(Self::SAMPLE_COUNT);
+    }
+
+    /// Returns the median. Missing operations count as zero.
+    pub fn get_delay(&self) -> Duration {
+        let mut delays = Vec::from_iter(self.delays.iter().copied());
+        delays.resize(Self::SAMPLE_COUNT, Duration::ZERO);
+        *delays.select_nth_unstable(Self::SAMPLE_COUNT / 2).1
+    }
+}
+
 /// A delay that doubles with each failure.
 #[derive(Clone, Copy, Debug)]
 pub struct Backoff {
@@ -110,6 +136,15 @@ mod tests {
                 assert!(index < 4 || timeout.get_timeout(now) > delay, "{delay:?}");
                 timeout.record_delay(delay, now);
             }
+        }
+    }
+
+    #[test]
+    fn usual_delay_follows_all_peers_but_not_one_of_three() {
+        let mut usual = UsualDelay::default();
+        for (delays, expected) in [([1, 1, 60], 1), ([4, 5, 6], 5), ([60, 2, 2], 2)] {
+            (delays.repeat(5).into_iter()).for_each(|it| usual.record_delay(SECOND * it));
+            assert_eq!(usual.get_delay(), SECOND * expected);
         }
     }
 
