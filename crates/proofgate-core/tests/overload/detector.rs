@@ -71,24 +71,18 @@ fn overload_uses_the_capacity_of_a_slower_site() {
 /// An equal share of the bodies exceeds what the coordinators leave of their machines, while the other machines are half idle.
 #[test]
 fn copies_avoid_the_machines_that_coordinators_keep_busy() {
-    for coordinator_cpu_share in [0.5, 0.6, 0.7] {
-        for fault in [None, Some(Fault::SiteLost)] {
-            let scenario = Scenario {
-                ingest_count: 8,
-                shares_machines: true,
-                coordinator_cpu_share,
-                dimension: 2_000_000,
-                bank_count: 1_200,
-                bank_rates: [25.0, 100.0, 100.0, 1_000.0].map(|it| it * MBIT).into(),
-                burst: Duration::from_secs(15),
-                fault,
-                ..Scenario::create_light()
-            };
-            let report = run_scenario(&scenario.with_rate(&[Kind::Cpu], 300.0 * MIB));
-            println!(
-                "RESULT {coordinator_cpu_share} {fault:?} {} {}",
-                report.turnaround_s, report.fold_traffic_ratio
-            );
-        }
-    }
+    let scenario = Scenario {
+        ingest_count: 8,
+        shares_machines: true,
+        coordinator_cpu_share: 0.7,
+        dimension: 2_000_000,
+        bank_count: 1_200,
+        bank_rates: [25.0, 100.0, 100.0, 1_000.0].map(|it| it * MBIT).into(),
+        burst: Duration::from_secs(15),
+        fault: Some(Fault::SiteLost),
+        ..Scenario::create_light()
+    };
+    let report = run_scenario(&scenario.with_rate(&[Kind::Cpu], 300.0 * MIB));
+    check_no_reaction(&report);
+    assert!(report.turnaround_s < 2.5, "equal shares take 4.5 s");
 }

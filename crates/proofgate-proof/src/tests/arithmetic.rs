@@ -5,7 +5,7 @@ use ark_ff::{AdditiveGroup, Field, PrimeField};
 use super::support::create_stream_key;
 use crate::arithmetic::combine::combine_rows;
 use crate::arithmetic::field::*;
-use crate::arithmetic::modulus::{CHUNK_LEN, Modulus};
+use crate::arithmetic::modulus::Modulus;
 use crate::arithmetic::multilinear::{build_equality_table, sum_equality_prefix};
 use crate::arithmetic::parallel::Executor;
 use crate::arithmetic::unreduced::*;
