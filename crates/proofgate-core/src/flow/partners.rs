@@ -20,8 +20,9 @@ const COPY_ROUND_TRIP_COUNT: u32 = 5;
 const TEST_ROUND_TRIP_COUNT: u32 = 10;
 /// With two late test transfers, the sender is the slow end.
 const TESTED_PARTNER_COUNT: usize = 2;
-/// Partners get copies in proportion to their idle cores within this range: journal/unequal-nodes.md.
-const WEIGHED_MILLICORES: RangeInclusive<u32> = 200..=2_000;
+/// Partners get copies in proportion to their idle cores within this range. A wider one oscillates in an overload:
+/// journal/unequal-nodes.md.
+const WEIGHED_MILLICORES: RangeInclusive<u32> = 200..=800;
 
 /// The progress of a transfer that measures the path to a partner.
 #[derive(Clone, Copy)]
@@ -179,7 +180,7 @@ impl Partners {
     }
 
     /// Records that `target` lacks bytes of a copy that are `age` old. That counts against it only while it receives
-    /// under a third as much as the holder. Otherwise one of them is merely busy.
+    /// under a fifth as much as the holder. Otherwise one of them is merely busy, or is being spared.
     pub fn record_lag(
         &mut self,
         context: &CopyContext,
@@ -195,7 +196,7 @@ impl Partners {
         *lag = sample + excess.mul_f64(1.0 - interval.div_duration_f64(STATUS_INTERVAL * 4));
         let [own_rate, target_rate] = context.get_rates(target);
         let awaits_first_test = self.large_bodies_at.is_some() && self.delays.is_empty();
-        if sample > SLOW_COPY_DELAY && target_rate < own_rate / 3 && !awaits_first_test {
+        if sample > SLOW_COPY_DELAY && target_rate < own_rate / 5 && !awaits_first_test {
             let known = self.delays.entry(target).or_insert((sample, now));
             *known = (known.0.max(sample), now);
         }

@@ -77,7 +77,7 @@ impl Ingest {
         store.resize_spare_memory(expected_bytes.min(usable_bytes).min(limit_bytes))
     }
 
-    /// Returns this node's share of the bodies of the rounds in progress, after the loss of a quarter of the nodes.
+    /// Returns this node's share of the bodies of the rounds in progress, plus half: a site may be lost, and other machines busy.
     fn estimate_body_bytes(&self, state: &ReceivedView) -> usize {
         let view = &state.view;
         let dedicated = view
@@ -97,7 +97,7 @@ impl Ingest {
             view.get_task(task).bank_count as usize * length
         });
         let total_bytes: usize = totals.sum();
-        total_bytes.min(total_bytes * view.get_copy_count() / node_count.max(1) / 3 * 4)
+        total_bytes.min(total_bytes * view.get_copy_count() / node_count.max(1) / 2 * 3)
     }
 }
 
