@@ -40,3 +40,29 @@ The pairs made a simulated case fail that had passed by luck, and it showed the 
 The round took 25.4 s instead of 1.6 s.
 
 Slowness at several sites is more likely a common load. So a node then counts as slow only from 2 s on, which is what the promise allows a slow node to cost.
+
+## Machines that are shared with a coordinator
+
+With a site lost, the leader's machine had no idle core for the whole burst, and the three verifiers' machines had about 0.9 each. Every ingest node got the same share of the copies: they are as slow as their banks, so
+the number in progress is equal until a partner lags, and by then its folds take seconds.
+
+Each node now reports the idle time of its cores from `/proc/stat`, which also sees stolen time and other processes. A holder divides its copies to a partner by that. Banks are not steered, for the reason above.
+Nor is a node's machine derived from its address, which would miss pods and busy hosts.
+
+The table has turnarounds in the overload simulation, in seconds, as the median and the worst of eight seeds. In the first two columns a site is lost, and a coordinator takes 70% or 80% of its machine. In the last, four equal
+nodes get ten times what their CPUs can take, so nothing can be gained. Rows with a star have five seeds.
+
+| Idle cores that count | 70% | 80% | Equal nodes |
+|---|--:|--:|--:|
+| None | 3.5; 9.2 | 5.9; 55.1 | 27.1; 27.6 |
+| 0.2 to 2 \* | 1.9; 2.5 | 2.9; 5.6 | 30.0; 41.2, with the alarm `round_stalled` |
+| The same, and a quarter of all copies is added to each count \* | 1.3; 1.5 | 4.0; 9.3 | 27.8; 39.5, with the alarm `round_stalled` |
+| 0.5 to 2 \* | 2.1; 2.2 | 4.9; 43.9 | 27.2; 27.5 |
+| 0.2 to 0.8 | 2.0; 3.2 | 4.2; 5.4 | 27.5; 28.6 |
+| **That, and a lag counts below a fifth of the holder's rate instead of a third** | 1.6; 2.0 | 3.9; 8.1 | 27.5; 28.6 |
+
+- A ratio of ten between the weights is unstable when all nodes are saturated. The existing test of overloaded CPUs found that in the third row.
+- A node that is spared receives about half as much as its partners, and the detector took a third for a sign of slowness. With the old threshold it ejected such nodes.
+- Squared weights gained nothing in one seed.
+- A node with idle cores now holds more bodies, so each maps 1.5 instead of 1.33 times its share in advance.
+- **Keeping pairs of sites until a lag of 0.4 s instead of 0.1 s was tried and dropped.** Of 65 simulated cases, those on overloaded links took 1.5 to 2.4 s longer, and the folds' traffic fell by a tenth at most in most of the others.
