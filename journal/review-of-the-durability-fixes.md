@@ -18,8 +18,8 @@ It found no fork and no leak. The salvage can lose data and report success, and 
 
 **Open.**
 
-- A log that ends exactly after a record looks intact, and an intact but old log can cover a damaged one that has lost even more. File names then reveal lost rounds, but not lost orders. The identity directories do.
-- An unsigned export records no omissions, so a restore cannot refuse it. A later salvage into the same directory lists only what its own inputs show.
+- A log that ends exactly after a record looks intact, and an intact but old log can cover a damaged one that has lost even more. File names then reveal lost rounds, and [a copy of the order record](bugs/salvage-hides-lost-orders.md) has the orders.
+- A later salvage into the same directory lists only what its own inputs show.
 - A damaged export is preserved, but neither it nor its bundles serve as a source. Conflicting certificates in the inputs still shorten an intact earlier export, with exit status 1.
 - The target for running statistics, and the merge of logs for finding 6.
 

@@ -85,6 +85,18 @@ impl OrderFile {
         (self.get_stored()).map_or(Ok(()), |record| write_record(&self.path, &record))
     }
 
+    /// Writes the stored record of the default task beside the log. Only a salvage reads that copy: a log that was cut
+    /// between two records shows no sign of the orders that it has lost.
+    pub fn copy_to_data_directory(&self, node: &Node) {
+        let path = node.config.data_directory.join(ORDER_FILE_NAME);
+        if let Some(record) = self.get_stored().filter(|_| node.consortium.task.is_none())
+            && !record.get_orders().is_empty()
+            && let Err(error) = write_record(&path, &record)
+        {
+            tracing::warn!("cannot write {}: {error}", path.display());
+        }
+    }
+
     /// Replaces the file by `record`. The caller runs one write at a time.
     pub fn store_record(&self, record: Arc<OrderRecord>) -> io::Result<()> {
         if !self.is_stored(&record) {

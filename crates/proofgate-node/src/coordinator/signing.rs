@@ -327,7 +327,11 @@ impl LocalSigner {
             };
             let head = self.applied.wait_for(find_new_head).await;
             match self.record_orders().await {
-                Ok(()) => recorded_head = Some(head),
+                Ok(()) => {
+                    recorded_head = Some(head);
+                    let (stored, node) = (self.stored.clone(), self.node.clone());
+                    run_blocking(move || stored.order_file.copy_to_data_directory(&node)).await;
+                }
                 Err(_) => sleep(RETRY_DELAY).await,
             }
         }

@@ -58,8 +58,50 @@ pub struct Index {
     /// The further tasks, each of which has a whole export in [`get_task_path`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub tasks: Vec<NamedTask>,
+    /// How far those exports reached when this one was written, by the name of the task.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub task_extents: BTreeMap<String, Extent>,
+    /// What the export reported as missing, unless its manifest has that list.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub omissions: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub manifest: Option<Signed<Manifest>>,
+}
+
+/// How far the export of a task reaches.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Extent {
+    round_count: usize,
+    epoch: usize,
+    order_count: usize,
+}
+
+impl Extent {
+    /// Reads the extent of the export at `path`, which it does not verify.
+    pub fn read(path: &Path) -> anyhow::Result<Self> {
+        let directory = ExportDirectory(path);
+        let chain = OperatorChain::from_unverified(directory.read_orders()?);
+        Ok(Self {
+            round_count: directory.read_index()?.certificates.len(),
+            epoch: chain.list_evicted().count(),
+            order_count: chain.get_orders().len(),
+        })
+    }
+
+    /// Fails if this lacks a round or an order of `expected`. It may have more, since a task's export is committed
+    /// first. An eviction may drop orders.
+    pub fn check_reaches(self, expected: Self) -> anyhow::Result<()> {
+        ensure!(
+            self.round_count >= expected.round_count
+                && (self.epoch, self.order_count) >= (expected.epoch, expected.order_count),
+            "it has {} rounds and {} orders, but was exported with {} rounds and {} orders",
+            self.round_count,
+            self.order_count,
+            expected.round_count,
+            expected.order_count
+        );
+        Ok(())
+    }
 }
 
 /// What the exporting operator signs. It covers what no other signature does.
@@ -78,7 +120,7 @@ impl Statement for Manifest {
 }
 
 impl Index {
-    /// Returns the digest of everything but the manifest.
+    /// Returns the digest of everything but the manifest and the omissions.
     pub fn compute_digest(&self) -> Digest {
         let mut bytes = encoding::encode(&(
             self.cluster_id,
@@ -89,7 +131,17 @@ impl Index {
         ));
         // An index without tasks keeps the digest that release 0.4 has signed.
         bytes.extend(self.tasks.iter().flat_map(encoding::encode));
+        bytes.extend(
+            self.task_extents
+                .iter()
+                .flat_map(|it| encoding::encode(&it)),
+        );
         Digest::compute(&bytes)
+    }
+
+    /// Returns what the export reported as missing.
+    pub fn get_omissions(&self) -> &[String] {
+        (self.manifest.as_ref()).map_or(&self.omissions, |it| &it.statement.omissions)
     }
 
     /// Describes the published rounds for which `is_expected` holds and that have no bundle, if there are any.

@@ -25,7 +25,7 @@ pub struct RestorePoint {
     pub roster: Roster,
     /// The operators' chain, in the view of the task.
     pub chain: OperatorChain,
-    /// What the export's manifest lists as missing.
+    /// What the export lists as missing.
     pub omissions: Vec<String>,
     /// Those of the further tasks.
     pub tasks: Vec<RestorePoint>,
@@ -140,7 +140,7 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
         let path = get_task_path(path, task)?;
         read_restore_point(&path, None).with_context(|| path.display().to_string())
     };
-    let mut omissions = (index.manifest).map_or_else(Vec::new, |it| it.statement.omissions);
+    let mut omissions = index.get_omissions().to_vec();
     omissions.extend(chain.describe_missing_tasks(&index.tasks));
     Ok(RestorePoint {
         tasks: index

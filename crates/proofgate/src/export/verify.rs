@@ -88,6 +88,8 @@ pub fn verify_export(
         ),
     }
     verifier.verify_manifest(ordered.as_ref(), scope)?;
+    let describe = |omission: &String| format!("missing: {}", omission.escape_debug());
+    (verifier.lines).extend(index.get_omissions().iter().map(describe));
     let missing = chain.describe_missing_tasks(&index.tasks);
     (verifier.lines).extend(missing.map(|missing| format!("not included: {missing}")));
     let prefix = chain
@@ -96,7 +98,7 @@ pub fn verify_export(
     (verifier.lines.iter().filter(|_| scope == Scope::Whole))
         .try_for_each(|line| print_line(format_args!("{prefix}{line}")))?;
     index.tasks.iter().try_for_each(|task| {
-        let path = find_task_export(path, task)?;
+        let path = find_task_export(path, &index, task)?;
         verify_export(&consortium.to_task(task.id), &path, scope, allows_unsigned)
             .with_context(|| format!("in the task {}", task.name))
     })
@@ -112,12 +114,13 @@ pub fn verify_exporter(path: &Path, ordered: &OrderedState) -> anyhow::Result<()
     )?;
     check_manifest(directory, &index, signed, Scope::Restore)?;
     index.tasks.iter().try_for_each(|task| {
-        verify_exporter(&find_task_export(path, task)?, ordered)
+        verify_exporter(&find_task_export(path, &index, task)?, ordered)
             .with_context(|| format!("in the task {}", task.name))
     })
 }
 
-fn find_task_export(path: &Path, task: &NamedTask) -> anyhow::Result<PathBuf> {
+/// Returns the directory of `task` in the export at `path`. Fails if that is behind the `index` of `path`.
+fn find_task_export(path: &Path, index: &Index, task: &NamedTask) -> anyhow::Result<PathBuf> {
     let path = get_task_path(path, task)?;
     let found = ExportDirectory(&path).read_index()?.cluster_id;
     ensure!(
@@ -126,6 +129,9 @@ fn find_task_export(path: &Path, task: &NamedTask) -> anyhow::Result<PathBuf> {
         path.display(),
         task.name
     );
+    let expected = index.task_extents.get(&task.name).copied();
+    (Extent::read(&path)?.check_reaches(expected.unwrap_or_default()))
+        .with_context(|| format!("{} is older than the rest of the export", path.display()))?;
     Ok(path)
 }
 
@@ -470,7 +476,7 @@ impl Verifier<'_> {
             ));
             return Ok(());
         };
-        let (signer, manifest) = (signed.signer, &signed.statement);
+        let signer = signed.signer;
         ensure!(
             ordered.is_some_and(|ordered| is_signed(signed, ordered, OperatorRole::Auditor)),
             "{INDEX_FILE} is not as {signer} has signed it"
@@ -479,8 +485,6 @@ impl Verifier<'_> {
         (self.lines).push(format!(
             "verified: every file is as {signer} has exported it"
         ));
-        let describe = |omission: &String| format!("missing: {}", omission.escape_debug());
-        self.lines.extend(manifest.omissions.iter().map(describe));
         Ok(())
     }
 }

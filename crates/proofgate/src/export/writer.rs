@@ -1,6 +1,11 @@
 //! Replaces an export by a later one, whatever its source.
 
-use std::{collections::BTreeSet, fs::File, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs::File,
+    path::Path,
+    sync::Arc,
+};
 
 use anyhow::{Context, ensure};
 use proofgate_client::{RetainedData, audit};
@@ -26,6 +31,7 @@ pub struct ExportWriter<'a> {
     pub previous: Option<Index>,
     /// The further tasks that have an export in the directory.
     pub tasks: Vec<NamedTask>,
+    task_extents: BTreeMap<String, Extent>,
     previous_orders: Vec<Arc<Signed<Order>>>,
     _lock: File,
 }
@@ -71,6 +77,8 @@ impl<'a> ExportWriter<'a> {
             tasks: previous
                 .as_ref()
                 .map_or_else(Vec::new, |it| it.tasks.clone()),
+            task_extents: (previous.as_ref())
+                .map_or_else(BTreeMap::new, |it| it.task_extents.clone()),
             consortium,
             identity,
             directory,
@@ -135,8 +143,16 @@ impl<'a> ExportWriter<'a> {
         export: impl AsyncFnOnce(&Path) -> anyhow::Result<Vec<String>>,
     ) -> Vec<String> {
         let name = task.name.escape_debug();
-        match async { export(&get_task_path(self.directory.0, task)?).await }.await {
-            Ok(omissions) => {
+        let write_task = async {
+            let path = get_task_path(self.directory.0, task)?;
+            anyhow::Ok((export(&path).await?, Extent::read(&path)?))
+        };
+        match write_task.await {
+            Ok((omissions, extent)) => {
+                let previous = self.task_extents.insert(task.name.clone(), extent);
+                if let Err(error) = extent.check_reaches(previous.unwrap_or_default()) {
+                    gaps.push(format!("the latest state of the task {name}: {error}"));
+                }
                 self.tasks.retain(|known| known.name != task.name);
                 self.tasks.push(task.clone());
                 Vec::from_iter(
@@ -203,6 +219,8 @@ impl<'a> ExportWriter<'a> {
             model_rounds,
             audit_rounds,
             tasks: self.tasks.clone(),
+            task_extents: self.task_extents.clone(),
+            omissions,
             manifest: None,
         };
         let can_sign = |identity: &&Identity| {
@@ -214,7 +232,7 @@ impl<'a> ExportWriter<'a> {
             let manifest = Manifest {
                 index: index.compute_digest(),
                 files: hashes,
-                omissions,
+                omissions: std::mem::take(&mut index.omissions),
             };
             let signed =
                 Signed::try_sign(manifest, identity.get_principal(), &identity.get_signer())?;

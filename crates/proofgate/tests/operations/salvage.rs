@@ -143,7 +143,9 @@ async fn damaged_directories_complete_each_other_and_the_rest_is_named() {
 
     shell.run_script(copy);
     let order = &retained.chain.get_orders()[1];
-    damage_occurrences(&log_path, &order.signature.to_bytes());
+    for path in [log_path, shell.directory.join("first/order-record")] {
+        damage_occurrences(&path, &order.signature.to_bytes());
+    }
     shell.expect_error(&format!("{SALVAGE} first"), "the orders after the first 1:");
     shell.run_script(VERIFY);
 
@@ -164,6 +166,23 @@ async fn lost_log_records_are_reported_and_stop_a_restore() {
     let model_hash = publish_rounds(&cluster, 3).await;
     let retained = cluster.operator.read_retained(Vec::new(), &[]).await;
     let certificate = retained.unwrap().certificates.remove(0);
+    cluster.run_operator("revoke bank-3");
+    let ordered = cluster.operator.get_ordered_state().await.unwrap();
+    let revocation = ordered
+        .chain
+        .get_orders()
+        .last()
+        .unwrap()
+        .signature
+        .to_bytes();
+    let has_revocation = |bytes: &[u8]| bytes.windows(64).any(|it| it == revocation);
+    let copy_path = shell
+        .directory
+        .join("../nodes/coordinator-1/data/order-record");
+    wait_until("the copy of the order record", async || {
+        has_revocation(&fs::read(&copy_path).unwrap_or_default())
+    })
+    .await;
     cluster.kill_nodes();
     shell.run_script(
         "for name in intact stale damaged; do cp -r ../nodes/coordinator-1/data $name; done
@@ -184,6 +203,10 @@ async fn lost_log_records_are_reported_and_stop_a_restore() {
     let publication = records.iter().find(is_publication).unwrap().clone();
 
     // A log that ends with a whole record shows no damage.
+    let order = records.iter().find(|&it| has_revocation(&log[it.clone()]));
+    write_log("stale", &log[..order.unwrap().start]);
+    shell.run_script(&format!("{SALVAGE} stale bodies"));
+    assert!(shell.read_json("cat export/roster.json")["banks"]["3"].is_null());
     write_log("stale", &log[..publication.end]);
     shell.expect_error(&format!("{SALVAGE} stale/raft bodies"), "has opened");
 
@@ -203,7 +226,13 @@ async fn lost_log_records_are_reported_and_stop_a_restore() {
         shell.expect_error(&format!("{SALVAGE} damaged stale bodies"), gap);
     }
     assert_contains(&shell.run_script(VERIFY), gap);
-    shell.run_script("mv export incomplete; mv stale/raft damaged/raft.set-aside-1");
+    shell.run_script("mv export incomplete");
+    shell.expect_error(&format!("{SALVAGE} damaged stale bodies --unsigned"), gap);
+    assert_contains(
+        &shell.run_script(&format!("{VERIFY} --allow-unsigned")),
+        gap,
+    );
+    shell.run_script("mv export unsigned; mv stale/raft damaged/raft.set-aside-1");
     write_log("damaged", &[0; 4_096]);
     shell.expect_error(&format!("{SALVAGE} damaged"), gap);
 
@@ -216,6 +245,8 @@ async fn lost_log_records_are_reported_and_stop_a_restore() {
     );
     let shell = &restored.operator_shell;
     shell.expect_error(&restore, "pass --accept-gaps");
+    let unsigned = restore.replace("/incomplete'", "/unsigned' --allow-unsigned");
+    shell.expect_error(&unsigned, "pass --accept-gaps");
     let output = shell.expect_exit(&format!("{restore} --accept-gaps"), 0, gap);
     assert_contains(&output, &model_hash.to_string());
 }
