@@ -51,7 +51,7 @@ A model reviewed `20541240` by reading, and found the first six. The first run o
 | A finished task whose last round was open did not delay a second committee change | It does until it has ended |
 | A task's order record could lack an order that was confirmed while its signer was not open | It inherits the default task's record when it opens |
 | A task that was created after `RevokeKeys`, as in any restore with a revoked bank, would have failed every check of a snapshot. Found by reading | The task starts with those keys |
-| An eviction froze the cluster, and then failed on a task that had yet to hand over. Found by the simulation, at seed 8 | It fails before the freeze. See [the limits](#limits) |
+| An eviction froze the cluster, and then failed on a task that had yet to hand over. Found by the simulation, at seed 8 | It fails before the freeze, unless [the leaver answers](bugs/eviction-strands-a-task.md) |
 
 With the fixes of the first, the second and the fifth reverted, their tests fail. That was not tried for the others.
 
@@ -102,8 +102,7 @@ Orders are the slowest step for a user, since each waits for four read barriers,
 
 ## Limits
 
-- **A task that has yet to hand over does not survive the eviction of another member**, with four coordinators. Its committee needs the leaver, whom an eviction neither asks nor keeps. It then needs `--accept-lost-rounds`, and stalls for good.
-  That state ended 33 of 300 simulated histories, which replace a coordinator very often. A lying leader can prolong it. A fix would keep the leaver through the restart; it was not built.
+- A task that has yet to hand over survives the eviction of another member [only while the leaver runs](bugs/eviction-strands-a-task.md), with four coordinators.
 - A finished task whose last round can no longer end, since a majority has lost its signer's records, blocks the second committee change after that, until an eviction drops the round.
 - The default task's orders and models, and the task names in grants, are visible to all members. So are the count, time and signer of other tasks' orders.
 - At most 256 tasks, finished ones included. Each keeps its loops and rewrites its order record at every order. No tasks in a cluster founded by 0.1. A bank cannot be removed from one task.

@@ -1,16 +1,14 @@
-# Open: seven of 10,500 new seeds fail the simulations of signers
+# Seven of 10,500 new seeds failed the simulations of signers
 
-Found with seeds 7,000,000 to 7,010,499 at `5b340fdb`, in batches of 500 that each stop at their first failure. None is fixed. The first two were traced. Of the five with tasks, only 7007593 still fails at `d3bce23b`; whether the others were fixed or now draw other histories is not known.
+Found with seeds 7,000,000 to 7,010,499 at `5b340fdb`, in batches of 500 that each stopped at their first failure. A run now lists up to 20 failures.
 
-```sh
-PROOFGATE_SIMULATION_SEED=7007627 cargo test -p proofgate-core --test simulation signers::invariants_hold_for_every_seed
-```
-
-| Test | Seed | Failure |
+| Seed | Failure | Result |
 |---|---|---|
-| `signers::invariants_hold_for_every_seed`, and the same with order records | 7007627 | A round belongs to two committees. One of four members signs a successor; the eviction settles on nothing and drops that promise. The next leader lies too: it has two members announce the round, and the third sign the same successor. With the old signature and the evicted key, both have a majority. A successor's signature names no epoch, so it outlives the eviction |
-| The same two | 7007068 | An eviction ends a sealed round with the lying leader's reason, `data_lost`. Two of six members had signed that abort, and the evicted and an absent member could have completed it, so the eviction does. Only the reason is false |
-| `signers::eviction::tasks::every_task_survives_an_eviction` | 7000469, 7007593 | The last round has no announcement, perhaps as in [this bug](open-aborted-round-lacks-announcement.md) |
-| The same | 7001574 | The restart is refused, since it discards a task |
-| The same | 7005923 | The invariant `isolated_tasks` |
-| The same | 7009859 | The eviction asks for `--accept-lost-orders`, for an order after a task's `resume` |
+| 7007627 | A round belongs to two committees | [Fixed](successor-outlives-an-eviction.md) |
+| 7007068 | A sealed round ends with `data_lost` | [Fixed](eviction-denies-a-seal.md) |
+| 7007593, with tasks | The last round has no announcement | [Fixed](open-aborted-round-lacks-announcement.md) |
+| 7000469, 7001574, 7009859, with tasks | No announcement; a restart that discards a task; a lost order | A fault of the simulation, fixed by `603d7284`. Its task signers did not inherit the order record, as a coordinator's do |
+| 7005923, with tasks | The invariant `isolated_tasks` | A fault of the simulation, fixed by `d8c1703a` |
+
+At `8cf81ef4`, the three seeds fail in the same way once that inheritance is turned off, and 7005923 does not. The traces of 7000469 and 7001574 show a task's signer that signs on another fork than its coordinator has recorded.
+7009859 was not traced further. 7005923 was attributed by reading: `d8c1703a` is the only later change of that invariant.

@@ -324,6 +324,12 @@ impl Certificate {
         }
     }
 
+    /// Returns whether this shows that the round was never sealed, so that nobody knows its sum. Only an operator's
+    /// abort can follow the seal.
+    pub fn denies_seal(&self) -> bool {
+        matches!(&self.result, RoundResult::Aborted(reason) if !matches!(reason, AbortReason::Operator { .. }))
+    }
+
     /// Returns the order that replaced the model, if the round carried one out.
     pub fn get_replacement(&self) -> Option<Replacement> {
         match &self.result {

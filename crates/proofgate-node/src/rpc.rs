@@ -15,7 +15,7 @@ use proofgate_core::{
     decision::{ClaimChecks, ClaimRequest, MAX_STATEMENT_BYTES, Verdicts},
     folding::FoldReply,
     retention::{Retention, Retentions},
-    signer::{Attestation, ReleaseKey, Seal},
+    signer::{Attestation, ReleaseKey, Seal, SuccessorVote},
     state::{Command, Exclusions, Restart, RestartOrder, Subject},
 };
 use proofgate_proof::{MaskClaim, Projection};
@@ -54,6 +54,7 @@ define_rpcs! {
     FlushHeaders -> bool, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     CheckMaskClaims -> Signed<ClaimChecks>, [Coordinator, Ingest], 32 * MIB, MAX_STATEMENT_BYTES;
     SignLogged -> Vec<(Subject, Signature)>, [Coordinator], MIB, 64 * MIB;
+    VoteForSuccessor -> Signed<SuccessorVote>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AttestSuccessor -> Signed<Attestation>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     RewriteOrderRecord -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitSealSignature -> Signed<Seal>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -346,6 +347,15 @@ pub struct SignLogged {
     /// The statements. Other calls in progress cover any others.
     pub subjects: Vec<Subject>,
     /// What a signature on the next committee needs.
+    pub successor_votes: Vec<Signed<SuccessorVote>>,
+}
+
+/// Asks a member of the latest committee to vote for the proposed one.
+#[derive(Clone, Debug)]
+pub struct VoteForSuccessor {
+    /// The coordinator first applies the log up to this index.
+    pub min_log_index: u64,
+    /// Those of a majority of the proposed committee.
     pub attestations: Vec<Signed<Attestation>>,
 }
 

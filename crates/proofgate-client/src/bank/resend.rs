@@ -2,7 +2,7 @@
 //! without one bank's would reveal that bank's.
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use proofgate_core::{AbortReason, Announcement, Digest, Outcome, Refusal, RoundResult};
+use proofgate_core::{Announcement, Digest, Outcome, Refusal, RoundResult};
 use proofgate_proto::{FileError, bank::HasLeftUnsealed, get_endpoint};
 use tokio::time::{sleep, timeout};
 
@@ -113,10 +113,9 @@ impl Bank {
     async fn may_sum_be_known(&self, round: u64, next_round: u64) -> Result<bool, Error> {
         let session = &self.0.session;
         let certificates = session.list_certificates(round, round).await?;
-        Ok(match certificates[0].statement.result {
-            // Only an operator's abort can follow the seal.
-            RoundResult::Aborted(AbortReason::Operator { .. }) => !self.is_unsealed(round).await,
-            RoundResult::Aborted(_) => false,
+        let certificate = &certificates[0].statement;
+        Ok(match certificate.result {
+            RoundResult::Aborted(_) => !certificate.denies_seal() && !self.is_unsealed(round).await,
             RoundResult::Published(_) if self.is_left_out(round).await? => false,
             // Without a replacement the steps have added up to zero, as in a test with empty updates.
             RoundResult::Published(_) => (session.list_certificates(round, next_round - 1).await?)

@@ -1,6 +1,10 @@
 //! The operator's side of an eviction: one attempt, as a state machine without I/O and without a clock.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer};
@@ -88,6 +92,11 @@ pub struct Driver {
     /// The members that were asked, and their responses.
     asked: Vec<Member>,
     responses: BTreeMap<CoordinatorId, Response>,
+    /// The replaced members without which a task's committee has no majority, once a survey has shown them. They take
+    /// part in the steps of those tasks, and count for nothing else.
+    leavers: Option<Vec<Member>>,
+    /// Their responses to a request that names no task.
+    leaver_responses: BTreeMap<CoordinatorId, Response>,
     /// When the wait for the other members ends, once a majority has answered; or the end of a pause.
     wake_time: Option<Duration>,
     /// The committee that signs the settlement.
@@ -137,6 +146,8 @@ impl Driver {
             phase: Phase::Start,
             asked: Vec::new(),
             responses: BTreeMap::new(),
+            leavers: None,
+            leaver_responses: BTreeMap::new(),
             wake_time: None,
             epoch: 0,
             transcripts: Vec::new(),
@@ -194,7 +205,10 @@ impl Driver {
 
     /// Records the `response` of `member` to the request of the latest [`Step::Send`].
     pub fn record_response(&mut self, member: CoordinatorId, response: Response) {
-        self.responses.insert(member, response);
+        match self.task.is_none() && self.committee.find_member(member).is_none() {
+            true => self.leaver_responses.insert(member, response),
+            false => self.responses.insert(member, response),
+        };
         // Any member can show that the committee has changed, or that another one is revoked.
         if matches!(self.phase, Phase::Survey) {
             self.restore_responses();
@@ -222,8 +236,8 @@ impl Driver {
     fn run_phase(&mut self, now: Duration) -> Result<Step, EvictionError> {
         let has_new_committee = *self.state.committees.get_latest() != self.committee;
         match self.phase {
-            Phase::Start => return Ok(self.start_survey()),
-            Phase::Survey if has_new_committee => return Ok(self.start_survey()),
+            Phase::Start => return Ok(self.start_survey(None)),
+            Phase::Survey if has_new_committee => return Ok(self.start_survey(None)),
             Phase::Pause(..) if self.wake_time > Some(now) => {
                 return Ok(Step::Wait(self.wake_time));
             }
@@ -273,15 +287,24 @@ impl Driver {
         let has_majority = answered.len() >= self.committee.get_majority();
         let wake_time = self.wake_time.unwrap_or(now + EVICTION_ABSENCE_TIMEOUT);
         self.wake_time = has_majority.then_some(wake_time);
-        let is_complete = silent.is_empty() || (has_majority && now >= wake_time);
+        let is_silent = |leaver: &Member| !self.leaver_responses.contains_key(&leaver.id);
+        let silent_leavers = Vec::from_iter(
+            self.list_target_leavers()
+                .filter(|it| is_silent(it))
+                .cloned(),
+        );
+        let is_complete =
+            (silent.is_empty() && silent_leavers.is_empty()) || (has_majority && now >= wake_time);
         if is_complete {
+            (self.leavers.iter_mut()).for_each(|it| it.retain(|it| !silent_leavers.contains(it)));
             (self.responses).retain(|&id, _| answered.iter().any(|member| member.id == id));
             self.asked = answered;
         }
         is_complete
     }
 
-    fn start_survey(&mut self) -> Step {
+    fn start_survey(&mut self, leavers: Option<Vec<Member>>) -> Step {
+        self.leavers = leavers;
         self.reports.clear();
         self.own.committee_changes = self.state.committees.get_changes_after(0).to_vec();
         self.transcripts.clear();
@@ -333,6 +356,10 @@ impl Driver {
         }
         self.check_order_witnesses()?;
         self.append_orders(1)?;
+        let leavers = self.list_needed_leavers();
+        if self.leavers.is_none() && !leavers.is_empty() {
+            return Ok(self.start_survey(Some(leavers)));
+        }
         self.epoch = frozen_epoch.unwrap_or(0).max(epoch) + 1;
         if is_interrupted {
             return self.freeze_signers();
@@ -344,15 +371,33 @@ impl Driver {
         Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(0)))
     }
 
+    /// Lists the further tasks in whose committee the remaining members and `leavers` are no majority.
+    fn list_stranded_tasks(&self, leavers: &[Member]) -> impl Iterator<Item = &ClusterState> {
+        self.state.tasks.values().filter(move |task| {
+            let seated = (self.list_remaining().chain(leavers)).filter(|it| has_seat(task, it));
+            seated.count() < task.committees.get_latest().get_majority()
+        })
+    }
+
+    fn list_needed_leavers(&self) -> Vec<Member> {
+        // It is trusted to report truthfully, like the members.
+        let get_site = |id: CoordinatorId| self.state.registry.get_site(id.into());
+        let is_needed = |leaver: &&Member| {
+            let mut tasks = self.list_stranded_tasks(&[]);
+            get_site(leaver.id) != get_site(self.evicted)
+                && tasks.any(|task| has_seat(task, leaver))
+        };
+        self.state
+            .list_leavers()
+            .filter(is_needed)
+            .cloned()
+            .collect()
+    }
+
     /// Fails, while the cluster still runs, if the remaining members could not settle a task.
     fn check_task_majorities(&self) -> Result<(), EvictionError> {
-        let lacks_majority = |task: &&ClusterState| {
-            let committee = task.committees.get_latest();
-            let remaining =
-                (self.list_remaining()).filter(|it| committee.find_member(it.id).is_some());
-            remaining.count() < committee.get_majority()
-        };
-        let lagging = self.state.tasks.values().find(lacks_majority);
+        let leavers = self.leavers.as_deref().unwrap_or_default();
+        let lagging = self.list_stranded_tasks(leavers).next();
         match lagging.filter(|_| !self.options.accepts_lost_rounds) {
             Some(task) => Err(EvictionError::Task(
                 task.get_task_name().into(),
@@ -469,7 +514,7 @@ impl Driver {
         let has_revoked_reporter = (self.reports.values().flatten())
             .any(|it| self.state.roster.is_revoked(it.record.signer));
         if *self.state.committees.get_latest() != self.committee || has_revoked_reporter {
-            return Ok(self.start_survey());
+            return Ok(self.start_survey(None));
         }
         if (self.state.tasks.keys()).any(|&task| !self.reports.contains_key(&Some(task))) {
             return Ok(self.freeze_next_task());
@@ -534,7 +579,7 @@ impl Driver {
     pub(super) fn install_restart(&mut self) -> Result<Step, EvictionError> {
         self.own.orders = self.append_orders(self.epoch.saturating_sub(self.state.get_epoch()))?;
         self.restore_state();
-        let voters = self.list_remaining().map(|member| member.id).collect();
+        let voters = self.list_voters();
         self.state.retire_leavers(&voters);
         let state = Bytes::from(self.state.encode());
         let order = self.sign(RestartOrder {
@@ -544,6 +589,19 @@ impl Driver {
         })?;
         let request = Request::InstallRestart(Restart { order, state });
         Ok(self.send(Phase::Install, request))
+    }
+
+    /// Lists the founders of the new Raft group. Until every task has handed over, a leaver votes instead of the newcomer.
+    fn list_voters(&self) -> BTreeSet<CoordinatorId> {
+        let lagging = (self.state.tasks.values())
+            .filter(|task| !task.has_ended())
+            .find(|task| (self.leavers.iter().flatten()).any(|leaver| has_seat(task, leaver)));
+        let candidates = self.list_remaining().chain(self.leavers.iter().flatten());
+        let voters = candidates.filter(|member| match lagging {
+            Some(task) => has_seat(task, member),
+            None => self.committee.find_member(member.id).is_some(),
+        });
+        voters.map(|member| member.id).collect()
     }
 
     fn list_remaining(&self) -> impl Iterator<Item = &Member> {
@@ -566,6 +624,12 @@ impl Driver {
 
     fn restore_responses(&mut self) {
         self.transcripts = self.select_responses(|it| Some(select_state(it)?.transcript.clone()));
+        for leaver in self.leaver_responses.values().filter_map(select_state) {
+            self.transcripts.push(Transcript {
+                tasks: leaver.transcript.tasks.clone(),
+                ..Transcript::default()
+            });
+        }
         self.restore_state();
     }
 
@@ -577,20 +641,24 @@ impl Driver {
     pub(super) fn send(&mut self, phase: Phase, request: Request) -> Step {
         (self.phase, self.wake_time) = (phase, None);
         self.responses.clear();
+        self.leaver_responses.clear();
         Step::Send(self.list_targets(), request)
     }
 
     /// Lists the members to which the current request goes. Only those with a seat in a task settle it.
     fn list_targets(&self) -> Vec<Member> {
-        let committee = self.get_task_state().committees.get_latest();
         let is_for_all =
             self.task.is_none() || matches!(self.phase, Phase::Finish(_) | Phase::Freeze);
-        (self
-            .asked
-            .iter()
-            .filter(|member| is_for_all || committee.find_member(member.id).is_some()))
-        .cloned()
-        .collect()
+        let members =
+            (self.asked.iter()).filter(|it| is_for_all || has_seat(self.get_task_state(), it));
+        members.chain(self.list_target_leavers()).cloned().collect()
+    }
+
+    fn list_target_leavers(&self) -> impl Iterator<Item = &Member> {
+        (self.leavers.iter().flatten()).filter(|leaver| match self.task {
+            Some(_) => has_seat(self.get_task_state(), leaver),
+            None => matches!(self.phase, Phase::Survey | Phase::Read | Phase::Install),
+        })
     }
 
     fn sign<T: Statement>(&self, statement: T) -> Result<Signed<T>, SigningError> {
@@ -606,6 +674,10 @@ fn find_frozen_epoch(epochs: impl Iterator<Item = u32>) -> Option<u32> {
     epochs.sort_unstable();
     let latest = epochs.pop()?;
     Some(latest.min(epochs.pop().unwrap_or(0).saturating_add(MAX_LEAD)))
+}
+
+fn has_seat(task: &ClusterState, member: &Member) -> bool {
+    (task.committees.get_latest().find_member(member.id)).is_some()
 }
 
 fn select_state(response: &Response) -> Option<&MemberState> {

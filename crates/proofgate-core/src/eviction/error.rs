@@ -77,7 +77,7 @@ pub enum EvictionError {
     )]
     Task(String, Box<Self>),
     #[error(
-        "it has yet to hand over to the latest committee, and its own lacks a majority without the leaver. Let its round end, or abort that, and evict then"
+        "it has yet to hand over to the latest committee, and the members of its own that have answered are no majority. Start the replaced coordinator, or let the round of the task end, and evict then"
     )]
     LaggingTask,
 }

@@ -8,7 +8,8 @@
 //! 4. **Settle.** They sign the end of the round, and the announcement or the receipts that a round lacks.
 //! 5. **Restart.** They found a new Raft group on [`ClusterState::restore`](crate::state::ClusterState::restore).
 //!
-//! Steps 2 to 4 run once for each task, and every signer is frozen before any task is settled.
+//! Steps 2 to 4 run once for each task, and every signer is frozen before any task is settled. A task that has yet to
+//! hand over may need the member that leaves, which then takes part in that task's steps and founds the new group.
 //!
 //! The driver stores nothing. Each attempt takes an epoch above every one that a signer has frozen for,
 //! and a member accepts nothing of an earlier attempt, so the command can be repeated at any step. A

@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Denial, Unsynced, signer_state::Signer};
-use crate::{Committee, Digest, Signed, Statement, state::ClusterState};
+use crate::{Digest, Signed, Statement, state::ClusterState};
 
 /// A member of the next committee states that it has durably stored every round before that committee's first, with
 /// the latest model, and the operators' chain.
@@ -49,26 +49,8 @@ impl Signer {
         Ok(self.issue(self.sign(expected)))
     }
 
-    /// Sets the attestations that the next signature on a successor checks.
-    pub fn set_attestations(&mut self, attestations: Vec<Signed<Attestation>>) {
-        self.attestations = attestations;
-    }
-
-    /// Returns whether a majority of `next` has attested that it holds what `state` does.
-    pub(super) fn is_attested(&self, state: &ClusterState, next: &Committee) -> bool {
-        let expected = Attestation::from_state(state);
-        let attesting = next.members.iter().filter(|member| {
-            let mut attestations = self.attestations.iter();
-            let signed = attestations.find(|signed| signed.signer == member.id.into());
-            signed.is_some_and(|signed| {
-                Some(signed.statement) == expected && signed.verify(member.signing_key).is_ok()
-            })
-        });
-        attesting.count() >= next.get_majority()
-    }
-
     /// Records the orders of `state`, and checks that they may be confirmed to an operator who counts a majority of
-    /// the committee `known_version`. An order after a signed successor is in no attestation, so only a majority of
+    /// the committee `known_version`. An order after a vote for a successor is in no attestation, so only a majority of
     /// that successor can confirm it.
     pub fn confirm_orders(
         &mut self,

@@ -73,6 +73,9 @@ pub struct Report {
     pub certificate: Option<Certificate>,
     /// The successor, likewise.
     pub successor: Option<Committee>,
+    /// Whether the signer may have sealed the round, and has signed no abort that denies a seal. It needs no signature,
+    /// since it can only make the eviction wait for a further report.
+    pub may_be_sealed: bool,
 }
 
 /// The evidence from which every signer derives the same [`Settlement`].
@@ -196,17 +199,17 @@ impl Resolution {
         // A coordinator that is no member may be at the site of an evicted one, and have its key.
         let has_evicted = (excluded.iter()).any(|&id| committee.find_member(id).is_some());
         let unknown_count = usize::from(has_evicted) + absent_count;
-        let list_latest = |select: fn(&FrozenRecord) -> Option<Digest>| {
-            let latest = self.list_records().filter(|record| {
-                (record.round, record.committee_version) == (round, committee.version)
-            });
-            let counted = latest.filter_map(select).sorted().dedup_with_count();
-            counted.sorted().rev().collect_vec()
+        let is_latest = |record: &FrozenRecord| {
+            (record.round, record.committee_version) == (round, committee.version)
         };
-        let list_completable = |select| {
-            let counted = list_latest(select).into_iter();
-            let completable =
-                counted.filter(|(count, _)| count + unknown_count >= committee.get_majority());
+        let is_completable = |count: usize| count + unknown_count >= committee.get_majority();
+        let list_completable = |select: fn(&FrozenRecord) -> Option<Digest>| {
+            let latest = self.list_records().filter(|record| is_latest(record));
+            let counted = latest.filter_map(select).sorted().dedup_with_count();
+            let completable = counted
+                .sorted()
+                .rev()
+                .filter(|&(count, _)| is_completable(count));
             completable.map(|(_, digest)| digest).collect_vec()
         };
         let mut successors = Vec::new();
@@ -226,18 +229,15 @@ impl Resolution {
         }
         if let Some(&digest) = certificates.first() {
             let statements = self.reports.iter().map(|report| &report.certificate);
-            return find_statement(statements, digest).map(Settlement::Certificate);
+            let certificate: Certificate = find_statement(statements, digest)?;
+            let sealers = (self.reports.iter())
+                .filter(|report| report.may_be_sealed && is_latest(&report.record.statement));
+            let is_unambiguous = !certificate.denies_seal() || !is_completable(sealers.count());
+            rules.check(Rule::ConclusiveReports, absent_count == 0 || is_unambiguous)?;
+            return Ok(Settlement::Certificate(certificate));
         }
-        // No bank has joined a round whose announcement cannot be complete. If an audit of its abort would lack that
-        // announcement or its orders, the round opens again instead.
-        let is_auditable = |&digest: &Digest| {
-            self.find_announcement(digest).is_some_and(|statement| {
-                (statement.operator_chain).is_none_or(|head| ordered_state.chain.has_head(head))
-            })
-        };
-        let promised = list_latest(|record| record.announcement).into_iter();
-        let auditable = promised.map(|(_, digest)| digest).filter(is_auditable);
-        let Some(announcement) = announcements.into_iter().chain(auditable).next() else {
+        // No bank has joined a round whose announcement cannot be complete, so it opens again.
+        let Some(&announcement) = announcements.first() else {
             return Ok(Settlement::Nothing);
         };
         let announced = self.find_announcement(announcement);
@@ -373,6 +373,8 @@ impl Signer {
             record: self.sign(freeze.record),
             certificate: self.record.certificate.clone(),
             successor: self.record.successor.clone(),
+            may_be_sealed: self.get_seal_state().1
+                && !(self.record.certificate.as_ref()).is_some_and(Certificate::denies_seal),
         }))
     }
 

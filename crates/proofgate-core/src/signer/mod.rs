@@ -22,6 +22,7 @@ mod release;
 mod round;
 mod rule;
 mod signer_state;
+mod successor;
 mod sums;
 mod tally;
 
@@ -39,6 +40,7 @@ use proofgate_proof::{KeyError, SecretKey};
 pub use record::{Record, RecordError, Unsynced};
 pub use release::ReleaseKey;
 pub use rule::{Denial, Rule};
+pub use successor::SuccessorVote;
 pub use sums::{
     AdditionError, Additions, Audit, RunningSums, SealedSums, Unmasked, assign_releases,
 };
@@ -78,7 +80,7 @@ impl Signer {
             predecessor: None,
             round: None,
             seal_limit: None,
-            attestations: Vec::new(),
+            successor_votes: Vec::new(),
         }
     }
 
@@ -197,30 +199,6 @@ impl Signer {
             }
             _ => (subject, digest),
         })
-    }
-
-    fn approve_successor(&mut self, state: &ClusterState) -> Result<Digest, Denial> {
-        self.follow_certificates(state)?;
-        let committee = self.get_committee();
-        let next = state.next_committee.as_ref().map(|next| &next.statement);
-        let next = next
-            .filter(|next| next.cluster_id == committee.cluster_id)
-            .filter(|next| next.version == committee.version + 1)
-            .ok_or(Denial::NotReady)?;
-        let is_attested = self.is_attested(state, next);
-        let (digest, signed_state) = (next.compute_digest(), &mut self.record.signed_state);
-        let is_between_rounds =
-            next.first_round == signed_state.round && signed_state.announcement.is_none();
-        self.rules
-            .check(Rule::SuccessorBetweenRounds, is_between_rounds)?;
-        let is_first = signed_state.successor.is_none_or(|signed| signed == digest);
-        self.rules.check(Rule::OneSuccessor, is_first)?;
-        if !is_attested && signed_state.successor != Some(digest) {
-            return Err(Denial::NotReady);
-        }
-        signed_state.successor = Some(digest);
-        self.record.successor = Some(next.clone());
-        Ok(digest)
     }
 
     /// Returns the committee of the record's round.

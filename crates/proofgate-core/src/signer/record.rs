@@ -36,7 +36,7 @@ pub struct Record {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SignedState {
     pub committee_version: u32,
-    /// The signed successor of `committee_version`.
+    /// The successor of `committee_version` for which the signer has voted, or which it has signed.
     pub successor: Option<Digest>,
     pub round: u64,
     pub announcement: Option<Digest>,

@@ -165,6 +165,8 @@ impl Signer {
             (self.rules, &self.record.signed_state, self.get_committee());
         let announcement = &round.announcement.statement;
         let digest = announcement.compute_digest();
+        // The eviction has dropped the promises on this announcement, but their signatures stay valid.
+        rules.check(Rule::Frozen, !state.is_restored(round))?;
         let is_first = signed_state
             .announcement
             .is_none_or(|known| known == digest);

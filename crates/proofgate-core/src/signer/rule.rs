@@ -54,8 +54,10 @@ pub enum Rule {
         "the signer has consented to an abort that no majority has dismissed, or has signed the opposite decision on it"
     )]
     KeepsConsent,
-    #[error("the signer has signed another successor of this committee")]
+    #[error("the signer has voted for another successor of this committee")]
     OneSuccessor,
+    #[error("a majority has not voted for the successor since the latest eviction")]
+    SuccessorVotes,
     #[error("a committee cannot both announce a round and hand it to its successor")]
     SuccessorBetweenRounds,
     #[error("an eviction has frozen the signer, or has ended the round")]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use ed25519_dalek::SigningKey;
 use proofgate_proof::SecretKey;
 
-use super::{Attestation, OrderRecord, open_round::OpenRound, record::Record, rule::Rules};
+use super::{OrderRecord, SuccessorVote, open_round::OpenRound, record::Record, rule::Rules};
 use crate::{Certificate, CommitteeChain, Consortium, CoordinatorId, Endorsed, Signed};
 
 /// The secrets of one coordinator.
@@ -36,7 +36,7 @@ pub struct Signer {
     /// The last round that may be sealed, while an eviction is about to freeze the signer.
     pub(super) seal_limit: Option<u64>,
     /// Those that the leader has sent with its latest request.
-    pub(super) attestations: Vec<Signed<Attestation>>,
+    pub(super) successor_votes: Vec<Signed<SuccessorVote>>,
 }
 
 impl Signer {

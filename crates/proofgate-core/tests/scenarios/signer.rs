@@ -327,6 +327,7 @@ fn eviction_of_a_non_member_keeps_a_certificate_that_an_evicted_member_can_compl
             record: sign_as(CoordinatorId(id), record),
             certificate,
             successor: None,
+            may_be_sealed: false,
         }
     };
     let chain = evict_in_chain(&cluster.state, CoordinatorId(1)).operator_chain;

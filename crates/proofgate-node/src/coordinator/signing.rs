@@ -442,7 +442,7 @@ impl LocalSigner {
         SignLogged {
             min_log_index,
             subjects,
-            attestations,
+            successor_votes,
         }: SignLogged,
     ) -> Result<Vec<(Subject, Signature)>, Status> {
         self.applied.wait_for_index(min_log_index).await?;
@@ -452,7 +452,7 @@ impl LocalSigner {
                 self.check_pace(state)?;
                 let mut unsigned = state.list_unsigned(CoordinatorId(self.node.principal.id));
                 unsigned.retain(|it| subjects.contains(it) && self.has_sum(state, it));
-                signer.set_attestations(attestations);
+                signer.set_successor_votes(successor_votes);
                 Ok(signer.sign_subjects(state, unsigned))
             })
             .await?;

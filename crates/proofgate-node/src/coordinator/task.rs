@@ -261,6 +261,12 @@ impl SharedComponents {
 
         let router = Router::new()
             .route(&attestor, Attestor::handle_request)
+            .route(
+                &attestor,
+                |attestor: Arc<Attestor>, peer: Peer, request| async move {
+                    attestor.issue_vote(peer.principal, request).await
+                },
+            )
             .route(&history, History::handle_sync);
         let router = add_client_routes(router, &finalizer.components, &task);
         let router = signer.add_routes(start_finalizer(router, finalizer, tasks));

@@ -127,7 +127,7 @@ fn create_canonical(name: &str, rng: &mut StdRng) -> Vec<u8> {
         Endorsed<CheckedFold>, Endorsed<Committee>, Endorsed<Seal>, Signed<CheckedFold>,
         Signed<AcceptanceBatch>, Signed<Announcement>, Signed<BodyReports>, Signed<Certificate>, Signed<Charter>, Signed<ClaimChecks>,
         Signed<Attestation>, Signed<Committee>, Signed<Eviction>, Signed<FrozenRecord>, Signed<Order>, Signed<Readiness>,
-        Signed<PromotionRecord>, Signed<RefusalNotice>, Signed<RestartOrder>, Signed<Seal>, Signed<SubsetKey>, Signed<Verdicts>
+        Signed<PromotionRecord>, Signed<RefusalNotice>, Signed<RestartOrder>, Signed<Seal>, Signed<SubsetKey>, Signed<SuccessorVote>, Signed<Verdicts>
     }
     panic!("add {name} to create_canonical in samples.rs")
 }

@@ -260,7 +260,7 @@ async fn added_nodes_get_work_and_drained_nodes_get_none() {
 }
 
 /// Follows the guide's steps to start a further coordinator, which `new.toml` then describes.
-fn start_newcomer(cluster: &TestCluster) -> Principal {
+pub fn start_newcomer(cluster: &TestCluster) -> Principal {
     let (new, _) = cluster.add_coordinator();
     let address = cluster.get_listen_address(new);
     let description = cluster.get_node_shell(new).run_script(&format!(

@@ -1,9 +1,9 @@
 //! Several tasks through the failures of nodes, and through the loss of their cluster.
 
-use std::fs;
+use std::{collections::BTreeSet, fs};
 
 use proofgate_client::{Bank, EndedRound};
-use proofgate_core::{Principal, Role, RoundSettings, TaskId};
+use proofgate_core::{CoordinatorId, Principal, Role, RoundSettings, TaskId};
 use proofgate_sim::workload::Topology;
 use proofgate_transport::Code;
 
@@ -11,7 +11,7 @@ use crate::{
     approvals::{create_operator, format_addition},
     archive::{Follower, UPDATE},
     export::{VERIFY, restore_export},
-    membership::replace_coordinator,
+    membership::{replace_coordinator, start_newcomer},
     support::{
         DIMENSION, STEP, TIMEOUT, assert_contains,
         cluster::{TestCluster, create_long_settings, create_settings, submit_update},
@@ -217,6 +217,45 @@ async fn task_publishes_through_failures_while_another_stalls_and_aborts() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn task_that_has_yet_to_hand_over_survives_the_eviction_of_another_member() {
+    let topology = Topology {
+        coordinators: 4,
+        verifiers: 0,
+        ingest_nodes: 0,
+        ..Topology::default()
+    };
+    let cluster = TestCluster::from_topology(topology, create_settings());
+    let cluster = cluster.start_nodes().await;
+    let wire = create_task(&cluster, "wire").await;
+    cluster.run_operator("resume --task wire");
+    let round = submit_update(&wire[0]).await.unwrap();
+    let new = start_newcomer(&cluster);
+    cluster.run_operator("replace-coordinator coordinator-2 --with new.toml");
+    wait_until("the default task has handed over", async || {
+        let session = cluster.operator.get_session();
+        cluster.operator.get_ordered_state().await.unwrap();
+        session.get_committees().get_latest().version == 1
+    })
+    .await;
+
+    cluster.pause_node(parse_principal("coordinator-3"));
+    cluster.run_operator("evict coordinator-3");
+    let end = wire[0].await_round_end(&round).await.unwrap();
+    assert!(end.certificate.statement.get_publication().is_none());
+    let expected = [1, 4, new.id].map(CoordinatorId);
+    cluster
+        .wait_for_status("the newcomer votes instead of the leaver", |status| {
+            BTreeSet::from_iter(&status.voters)
+                .into_iter()
+                .eq(&expected)
+        })
+        .await;
+    let round = wire[0].await_next_round().await.unwrap();
+    (wire[0].submit(&round, vec![5_i16; DIMENSION]).await).unwrap();
+    complete_round(&wire[1..]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn export_archive_and_salvage_each_restore_every_task() {
     let cluster = TestCluster::start_minimal(create_settings()).await;
     let shell = &cluster.operator_shell.with_variable("ARCHIVE", "archive");
@@ -226,12 +265,14 @@ async fn export_archive_and_salvage_each_restore_every_task() {
     cluster.run_operator("task finish card");
     cluster.run_operator("resume --rounds 2 --task wire");
     complete_round(&wire).await;
+    cluster.run_operator("export --output first_round");
     let end = complete_round(&wire).await;
     let hash = end.certificate.statement.state.model.hash;
     follower.wait_for_metric("round{task=\"wire\"}", 2).await;
     drop(follower);
     cluster.run_operator("promote 1 --tag production --task wire");
     cluster.run_operator("attach --task wire --set loss=focal");
+    cluster.run_operator("export --output unrevoked");
     cluster.run_operator("revoke bank-5");
 
     let auditor = create_operator(&cluster, 2);
@@ -281,6 +322,19 @@ async fn export_archive_and_salvage_each_restore_every_task() {
         );
         shell.run_script(&format!("! grep card {directory}/orders.bin"));
     }
+    // An interrupted export leaves a task ahead of the rest, and never behind it.
+    let replace_task = |target: &str, source: &str| {
+        shell.run_script(&format!(
+            "rm -rf mixed; cp -r {target} mixed; rm -r mixed/tasks/wire; cp -r {source}/tasks/wire mixed/tasks"
+        ))
+    };
+    replace_task("first_round", "exported");
+    shell.run_script(&offline("verify-export mixed"));
+    let stale = "mixed/tasks/wire is older than the rest of the export";
+    for source in ["first_round", "unrevoked"] {
+        replace_task("exported", source);
+        shell.expect_error(&offline("verify-export mixed"), stale);
+    }
     shell.run_script("rm -r exported/tasks/card");
     shell.expect_error(&offline("verify-export exported"), "tasks/card");
 
@@ -292,6 +346,12 @@ async fn export_archive_and_salvage_each_restore_every_task() {
         cluster.format_old_consortium()
     );
     (restored.operator_shell).expect_error(&partial, "It lacks the further tasks");
+    let mixed = format!(
+        "proofgate operator restore '{}/mixed' {}",
+        shell.directory.display(),
+        cluster.format_old_consortium()
+    );
+    (restored.operator_shell).expect_error(&mixed, stale);
     assert_contains(&restored.run_operator("task list"), "card: finished");
     assert_contains(
         &restored.run_operator("promotions --task wire"),

@@ -104,10 +104,7 @@ impl ByzantineLeader {
         {
             self.certificates.insert(last.statement.round, last.clone());
         }
-        for &index in audience {
-            (world.nodes[index].signer).set_attestations(create_attestations(&shown));
-            cluster.apply(world.nodes[index].sign_logged(&shown, &mut world.oracle));
-        }
+        world.endorse_state(cluster, audience);
         cluster.endorse(world.adversary?.0);
         let number = shown
             .round
@@ -310,6 +307,13 @@ impl ByzantineLeader {
             state.operator_chain = evict_in_chain(state, eviction.evicted).operator_chain;
         }
         self.run_episode();
+        // It needs a new round and several audiences to use the signatures whose promises the eviction has dropped.
+        if settlements[0] == Settlement::Nothing {
+            let mut restarted = self.saved.last().unwrap().clone();
+            (restarted.round, restarted.next_committee) = (None, None);
+            self.saved.push(restarted);
+            (0..4).for_each(|_| self.run_episode());
+        }
     }
 
     fn create_resolution(&self, eviction: Eviction, reports: Vec<Report>) -> Resolution {

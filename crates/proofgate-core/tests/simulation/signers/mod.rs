@@ -1,6 +1,7 @@
 //! The real signers against one adversary, as leader and as follower, and without one.
 
 mod byzantine_leader;
+mod epochs;
 mod eviction;
 mod finalization;
 mod honest_leader;
@@ -112,6 +113,7 @@ impl Mutation {
             Self::IgnoreRule(SumsMatchSeal) => 101,
             Self::IgnoreRule(OperatorAbortsAfterSeal) => 165,
             Self::IgnoreRule(ConclusiveReports) => 219,
+            Self::IgnoreRule(SuccessorVotes) => 2_694,
         }
     }
 }

@@ -77,6 +77,16 @@ impl Node {
         Some(self.sync_output(signed.ok()?))
     }
 
+    pub fn sign_vote(
+        &mut self,
+        state: &ClusterState,
+        attestations: &[Signed<Attestation>],
+    ) -> Option<Signed<SuccessorVote>> {
+        state.next_committee.as_ref()?;
+        let signed = self.signer.sign_successor_vote(state, attestations);
+        Some(self.sync_output(signed.ok()?))
+    }
+
     /// Does what a coordinator does when it has applied an order.
     pub fn record_orders(&mut self, state: &ClusterState) -> Option<()> {
         self.signer.follow_orders(state).ok()?;

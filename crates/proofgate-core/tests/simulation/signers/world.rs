@@ -20,6 +20,8 @@ pub struct World {
     /// The honest coordinators.
     pub nodes: Vec<Node>,
     pub oracle: Oracle,
+    /// Every vote for a successor so far, of any epoch.
+    pub votes: Vec<Signed<SuccessorVote>>,
 }
 
 impl World {
@@ -48,6 +50,7 @@ impl World {
                 .collect(),
             oracle,
             committee,
+            votes: Vec::new(),
         };
         (world, Cluster::configure(&consortium))
     }
@@ -101,6 +104,33 @@ impl World {
             let mut signatures = copied.into_iter().chain([signed]);
             signatures.find_map(|signed| tally.add(&self.committee, signed).unwrap())
         })
+    }
+
+    /// Has node `index` sign what `state` holds. For a successor, it gets the adversary's vote and each honest member's latest.
+    pub fn sign_logged(&mut self, index: usize, state: &ClusterState) -> Command {
+        if let Some(vote) = SuccessorVote::from_state(state) {
+            let honest = self
+                .votes
+                .iter()
+                .rev()
+                .filter(|it| it.statement.successor == vote.successor);
+            let own = self.adversary.map(|adversary| sign_as(adversary, vote));
+            (self.nodes[index].signer).set_successor_votes(honest.cloned().chain(own).collect());
+        }
+        self.nodes[index].sign_logged(state, &mut self.oracle)
+    }
+
+    /// Shows the state of `cluster` to the nodes of `audience`, with every attestation, and logs their signatures.
+    pub fn endorse_state(&mut self, cluster: &mut Cluster, audience: &[usize]) {
+        let shown = cluster.state.clone();
+        let attestations = create_attestations(&shown);
+        for &index in audience {
+            self.votes
+                .extend(self.nodes[index].sign_vote(&shown, &attestations));
+        }
+        for &index in audience {
+            cluster.apply(self.sign_logged(index, &shown));
+        }
     }
 
     pub fn collect_seal(&self, voters: &[usize], round: u64) -> Option<Endorsed<Seal>> {

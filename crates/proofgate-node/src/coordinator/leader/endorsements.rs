@@ -58,11 +58,11 @@ pub(super) async fn collect_signatures(coordinator: Arc<LocalCoordinator>) -> In
 /// that it got. Returns whether `subjects` are complete.
 async fn endorse_subjects(coordinator: &LocalCoordinator, subjects: &BTreeSet<Subject>) -> bool {
     let applied = &coordinator.applied;
-    let attestations = coordinator.attestor.collect_attestations().await;
+    let successor_votes = coordinator.attestor.collect_votes().await;
     let request = SignLogged {
         min_log_index: applied.get_index(),
         subjects: subjects.iter().copied().collect(),
-        attestations,
+        successor_votes,
     };
     let members = applied.read().committees.get_latest().members.clone();
     let mut calls: FuturesUnordered<_> = members

@@ -51,7 +51,7 @@ pub fn evict_leader(run: &mut Run) -> ClusterState {
 
 #[test]
 fn round_that_is_aborted_before_its_signatures_are_logged_has_a_signed_announcement() {
-    for signer_count in 1..=3 {
+    for signer_count in 2..=3 {
         let (mut run, mut cluster) = start_run();
         cluster.offer_keys();
         replicate_log(&mut run, &mut cluster, 3, signer_count);
@@ -112,7 +112,7 @@ fn on_time_header_whose_refusal_an_eviction_drops_is_not_called_late() {
 /// The leader has given the announcement to some members, which sign it and then lose their disks.
 #[test]
 fn round_that_no_log_holds_is_aborted_with_its_announcement() {
-    for signer_count in 1..=3 {
+    for signer_count in 2..=3 {
         let (mut run, mut cluster) = start_run();
         cluster.offer_keys();
         replicate_log(&mut run, &mut cluster, signer_count, signer_count);
@@ -123,6 +123,65 @@ fn round_that_no_log_holds_is_aborted_with_its_announcement() {
         state.get_certificate(1).unwrap();
         state.get_announcement(1).unwrap();
     }
+}
+
+#[test]
+fn round_whose_announcement_cannot_have_a_majority_opens_again() {
+    for (member_count, has_lost_disk) in [(3, false), (1, true)] {
+        let (mut run, mut cluster) = start_run();
+        cluster.offer_keys();
+        replicate_log(&mut run, &mut cluster, member_count, 1);
+        if has_lost_disk {
+            run.replicas[0].lose_disk(&mut run.world.nodes[0]);
+        }
+        let state = evict_leader(&mut run);
+        assert!(state.certificates.is_empty());
+        run.check_state(&state);
+        run.publish_round(state);
+    }
+}
+
+/// One member signs an announcement that names its own fork of the orders. The first attempt selects that fork and is
+/// interrupted, and the second one selects the other.
+#[test]
+fn repeated_eviction_that_selects_another_fork_leaves_no_round_without_its_announcement() {
+    let (mut run, mut cluster) = start_run();
+    let (state, log) = (cluster.state.clone(), Vec::new());
+    let mut fork = Cluster { state, log };
+    for (cluster, id) in [(&mut cluster, 6), (&mut fork, 7)] {
+        let operation = Operation::Drain(get_ingest(id));
+        cluster.apply(create_operate_command(&cluster.state, 1_000, operation));
+    }
+    fork.offer_keys();
+    replicate_log(&mut run, &mut fork, 1, 1);
+    let nodes = &mut run.world.nodes;
+    let eviction = signer::Eviction {
+        evicted: run.evicted,
+        order: fork.state.operator_chain.get_head(),
+        nonce: 1,
+        epoch: 1,
+        reason: AbortReason::Operator {
+            operator: OPERATOR,
+            reason: "eviction".into(),
+        },
+    };
+    let resolution = signer::Resolution {
+        reports: Vec::from_iter(nodes[..3].iter_mut().flat_map(|it| it.freeze(&eviction))),
+        eviction,
+        committee_changes: Vec::new(),
+        previous: None,
+        initial_model: None,
+        orders: fork.state.operator_chain.get_orders().to_vec(),
+        announcements: vec![fork.get_round().announcement.clone()],
+    };
+    for node in &mut nodes[..3] {
+        node.resolve(&resolution, &mut run.world.oracle).unwrap();
+    }
+    (1..3).for_each(|index| install_snapshot(&mut run, index, &cluster.state));
+    let state = evict_leader(&mut run);
+    assert!(!state.operator_chain.has_head(resolution.eviction.order));
+    run.check_state(&state);
+    run.publish_round(state);
 }
 
 /// One member has signed an announcement that names an order which the eviction drops.

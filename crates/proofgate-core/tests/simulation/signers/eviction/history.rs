@@ -173,8 +173,13 @@ impl Run {
                 .adversary
                 .zip(signer::Attestation::from_state(state)))
             .map(|(adversary, statement)| sign_as(adversary, statement));
-            (node.signer).set_attestations(attestations.iter().cloned().chain(own).collect());
-            cluster.apply(node.sign_logged(state, &mut self.world.oracle));
+            let attestations = Vec::from_iter(attestations.iter().cloned().chain(own));
+            self.world
+                .votes
+                .extend(node.sign_vote(state, &attestations));
+        }
+        for &index in audience {
+            cluster.apply(self.world.sign_logged(index, &self.replicas[index].state));
         }
         self.world
             .adversary

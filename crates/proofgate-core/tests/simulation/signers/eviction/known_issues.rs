@@ -87,17 +87,3 @@ fn known_issue_forked_snapshot_at_one_empty_member_outvotes_a_confirmed_order() 
         "known issue: a failed order replaces a confirmed one"
     );
 }
-
-/// Of six members, one holds the orders that the aborted round names, and is down when the command is repeated.
-#[test]
-#[should_panic(expected = "the last round has no announcement")]
-fn known_issue_repeated_eviction_leaves_an_aborted_round_without_its_announcement() {
-    evict_after_history(create_run(62_705));
-}
-
-/// The same, but the second attempt selects another fork of the orders instead of a shorter chain.
-#[test]
-#[should_panic(expected = "the last round has no announcement")]
-fn known_issue_repeated_eviction_drops_the_fork_that_an_aborted_round_names() {
-    evict_after_history(create_run(69_322));
-}

@@ -211,9 +211,6 @@ impl Run {
         let may_fail = fault_rate > 0.0 || down_index.is_some();
         let options = EvictionOptions {
             accepts_lost_orders: self.accepts_lost_orders,
-            // A task that has yet to hand over lacks a majority without the leaver and the evicted member.
-            accepts_lost_rounds: !self.tasks.is_empty()
-                && self.world.oracle.events.contains("committee changed"),
             ..EvictionOptions::default()
         };
         let confirmed = self
@@ -434,7 +431,14 @@ impl Run {
     /// The remaining members alone publish a further round.
     fn publish_round(&mut self, state: ClusterState) {
         self.world.adversary = None;
-        let members = Vec::from_iter(self.list_members(state.committees.get_latest()));
+        let mut members = BTreeSet::from_iter(self.list_members(state.committees.get_latest()));
+        members.extend(
+            state
+                .next_committee
+                .iter()
+                .flat_map(|it| self.list_members(&it.statement)),
+        );
+        let members = Vec::from_iter(members);
         let (known_count, log) = (state.certificates.len(), Vec::new());
         let mut cluster = Cluster { state, log };
         let has_published = (0..200).any(|_| {
@@ -483,5 +487,13 @@ fn confirmed_order_survives_a_tie_while_one_of_its_holders_is_down() {
             chain.get_orders().starts_with(confirmed.get_orders()),
             "orders_survive"
         );
+    }
+}
+
+/// Of six members, one holds the orders that a round names, and is down when the command is repeated.
+#[test]
+fn eviction_that_is_repeated_without_a_member_keeps_every_announcement() {
+    for seed in [62_705, 69_322] {
+        evict_after_history(create_run(seed));
     }
 }

@@ -57,6 +57,7 @@ impl Run {
             oracle: Oracle::new(committee.clone(), adversary),
             committee,
             adversary,
+            votes: Vec::new(),
         };
         let create_replica = |_| Replica::new(&consortium, ClusterState::new(&consortium));
         Self {
@@ -161,7 +162,7 @@ impl Run {
         Some(response)
     }
 
-    /// Checks that the restart `state` keeps the rounds of each task, and that each goes on unless it is finished or lags.
+    /// Checks that the restart `state` keeps the rounds of each task, and that each goes on unless it is finished.
     pub fn check_tasks(&mut self, state: &ClusterState) {
         check_public_views(&self.replicas[0].consortium, state);
         self.update_tasks();
@@ -177,7 +178,13 @@ impl Run {
             };
             if own.committees.get_latest().version < state.committees.get_latest().version {
                 oracle.count_event("task lags behind the committee");
-                continue;
+                let mut members = own.committees.get_latest().members.iter();
+                let keeps_leaver = members
+                    .all(|it| it.id == self.evicted || !state.roster.is_revoked(it.id.into()));
+                assert!(
+                    keeps_leaver || own.has_ended(),
+                    "liveness: the task cannot hand over"
+                );
             }
             task.check_answers(own);
             oracle.events.extend(
@@ -233,8 +240,8 @@ fn every_task_survives_an_eviction() {
     });
 }
 
-#[test]
-fn eviction_suspends_nobody_until_every_task_has_handed_over() {
+/// Returns a run in which the cluster has replaced its first honest member, and the task has not.
+fn leave_task_behind() -> (Run, Cluster) {
     let (mut run, mut cluster) = start_run(0);
     let (old, new) = (run.world.nodes[0].id, create_member(REPLACEMENT_ID));
     cluster.apply(create_operate_command(
@@ -248,6 +255,23 @@ fn eviction_suspends_nobody_until_every_task_has_handed_over() {
     ));
     cluster.advance();
     (0..4).for_each(|index| answers::install_snapshot(&mut run, index, &cluster.state));
+    (run, cluster)
+}
+
+#[test]
+fn task_that_has_yet_to_hand_over_is_settled_with_the_leaver() {
+    let (mut run, _) = leave_task_behind();
+    let state = answers::evict_leader(&mut run);
+    assert!(state.find_lagging_task().is_some());
+    let restart = run.replicas[0].restart.as_ref().unwrap();
+    let expected = BTreeSet::from_iter(run.world.nodes[..3].iter().map(|node| node.id));
+    assert_eq!(restart.order.statement.voters, expected);
+    run.check_tasks(&state);
+}
+
+#[test]
+fn eviction_suspends_nobody_until_every_task_has_handed_over() {
+    let (mut run, mut cluster) = leave_task_behind();
     // The leaver is down.
     assert_eq!(run.run_attempt(0.0, Some(0)), None);
     assert!(run.replicas.iter().all(|replica| !replica.is_suspended));
