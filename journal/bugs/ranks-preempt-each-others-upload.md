@@ -16,3 +16,16 @@ the bank got `body_missing` in 3 of 3 runs, since the 2 s counted from the waite
 **Cost:** Each rank holds one call open, and asks its other nodes for their offsets once. Behind `n` slow ranks, a fast one waits for `2^n - 1` seconds.
 
 **Tests:** `bank_ranks` and `flow::upload_turns`.
+
+## Two senders, and needless changes
+
+`ranks_wait_for_the_upload_of_the_first` then failed once in CI, without its message. Load did not reproduce it: 63 runs passed at nine tests on three cores, and 42 beside bursts of 24 busy processes.
+Stopping a random process of the test for 0.2 to 1.6 s, about once in two seconds, failed 6 of 52 runs. The logs showed three causes; which one CI had is not known.
+
+| Cause | Fix |
+|---|---|
+| The ranks started at different nodes, since the placement had changed or the sender had moved. The first of the later ones followed the sender. The next got its turn, judged by an answer from before its wait, and sent the whole body too | A rank asks again when its turn comes. The answer says whether another process is sending there, and the rank then waits behind that one, even if it is a block behind |
+| After a stall of 1 s, a waiting rank moved to the partner on an old answer, while the sender stayed | Answers are dropped during a wait, and a waiting rank stalls 1 s later than the sender |
+| A sender that had paused for 0.5 s lost its turn after it had recovered, since its mean over 1 s was low | Its latest sample must be slow too |
+
+A sender that is silent for a second still gives way, also if the whole bank was paused. Two ranks whose turns come at the same moment at two nodes can swap places, at doubling intervals.

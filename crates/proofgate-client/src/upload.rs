@@ -218,7 +218,8 @@ impl BankUpload<'_> {
                     credit: Some(credit),
                     ..
                 }) if is_query => {
-                    (self.state.lock()).record_offset(node, credit.received_bytes, now);
+                    let answer = (credit.received_bytes, credit.has_other_sender);
+                    self.state.lock().record_offset(node, answer, now);
                     continue;
                 }
                 Ok(UploadStatus::Queued { next_status_ms, .. }) if is_query => {

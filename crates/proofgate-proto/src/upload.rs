@@ -97,6 +97,8 @@ pub struct Credit {
     pub received_bytes: u64,
     /// For how long the node has been waiting for the sender's next byte.
     pub idle_ms: u32,
+    /// In the answer to a query: whether another process of the bank is sending the body to this node.
+    pub has_other_sender: bool,
 }
 
 proofgate_core::include_conversions!("upload");

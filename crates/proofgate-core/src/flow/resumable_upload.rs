@@ -3,6 +3,9 @@
 //! One call carries the bytes. While its [`Watchdog`] sees progress or a wait without a referral, no other node hears of the upload. Otherwise the
 //! bank asks further nodes for their offsets, one by one, and moves to the one that has most. It also asks each node that is known
 //! to have more than the current one, so no outage, error or restart makes it start again at a node that merely answered first.
+//!
+//! Several processes of a bank may upload one body. One whose turn comes asks the other nodes again, and waits behind any
+//! process that is sending there, so they all end up at one node.
 
 use std::{
     cmp::Reverse,
@@ -78,12 +81,20 @@ pub struct ResumableUpload {
     repeated_bytes: u64,
     /// The node without a queue that the called node has named while it keeps the call waiting.
     referral: Option<Principal>,
+    /// Whether another process has saved the submission, and so may send the body too.
+    is_shared: bool,
+    /// Whether the latest status of such an upload had no credit.
+    awaits_turn: bool,
 }
 
 struct Target {
     node: Principal,
-    /// What the node or its partner has last said. It is `None` if another process may have sent bytes to it.
-    held_bytes: Option<u64>,
+    /// What the node or its partner has last said.
+    held_bytes: u64,
+    /// Whether another process may have sent bytes to it since its latest answer.
+    is_outdated: bool,
+    /// Whether another process was sending to it at that answer.
+    has_other_sender: bool,
     /// Whether the placement sends the bank elsewhere, so that the node gets the body only if another is silent.
     is_fallback: bool,
     is_silent: bool,
@@ -119,11 +130,11 @@ impl ResumableUpload {
             slow_path_count: 0,
             repeated_bytes: 0,
             referral: None,
+            is_shared: is_resumed && body_length > EAGER_BYTES,
+            awaits_turn: false,
         };
         (assigned.iter()).for_each(|&node| upload.add_target(node, false));
-        if is_resumed && !upload.has_small_body() {
-            (upload.targets.iter_mut()).for_each(|target| target.held_bytes = None);
-        }
+        (upload.targets.iter_mut()).for_each(|target| target.is_outdated = upload.is_shared);
         (holders.iter()).for_each(|&(node, bytes)| upload.record_holder(node, bytes));
         (fallbacks.iter()).for_each(|&node| upload.add_target(node, true));
         upload
@@ -203,7 +214,9 @@ impl ResumableUpload {
         if target.node == self.targets[self.current].node {
             return false;
         }
-        self.may_have_more(target)
+        // An answer would be outdated by the end of the wait.
+        let is_waiting = self.awaits_turn && health == CallHealth::Waiting;
+        (self.may_have_more(target) && !is_waiting)
             || target.failure.is_none()
                 && match health {
                     CallHealth::Progressing => false,
@@ -225,15 +238,20 @@ impl ResumableUpload {
     }
 
     fn may_have_more(&self, target: &Target) -> bool {
-        let min_bytes = self.targets[self.current].count_bytes() + MIN_SAVED_BYTES;
+        let own_bytes = self.targets[self.current].held_bytes;
+        // A partner lags by up to a block, and repeating that costs less than a second sender does.
+        let min_bytes = match target.has_other_sender {
+            true => own_bytes.saturating_sub(BLOCK_BYTES as u64),
+            false => own_bytes + MIN_SAVED_BYTES,
+        };
         // A node must not confirm its own mismatch or denial.
         (target.failure).is_none_or(|it| it == UploadFailure::Unavailable)
             && !target.is_slow
-            && target.held_bytes.is_none_or(|bytes| bytes >= min_bytes)
+            && (target.is_outdated || target.held_bytes >= min_bytes)
     }
 
     fn count_lost_bytes(&self, target: &Target) -> u64 {
-        (self.targets[self.current].count_bytes()).saturating_sub(target.count_bytes())
+        (self.targets[self.current].held_bytes).saturating_sub(target.held_bytes)
     }
 
     /// Returns the best node that has answered, and when the upload moves there.
@@ -248,9 +266,9 @@ impl ResumableUpload {
             return None;
         }
         // At the end of an outage of the bank's own link, any node may answer first, and the better ones follow.
-        let min_bytes = self.targets[index].count_bytes() + BLOCK_BYTES as u64;
+        let min_bytes = self.targets[index].held_bytes + BLOCK_BYTES as u64;
         let is_far_behind =
-            (self.targets.iter()).any(|it| it.query.is_some() && it.count_bytes() > min_bytes);
+            (self.targets.iter()).any(|it| it.query.is_some() && it.held_bytes > min_bytes);
         let should_wait = health != CallHealth::Progressing && (is_late || is_far_behind);
         Some((index, at + STALL_TIMEOUT * u32::from(should_wait)))
     }
@@ -262,7 +280,7 @@ impl ResumableUpload {
         penalty: impl Fn(&Target) -> K,
     ) -> Option<usize> {
         let targets = self.targets.iter().enumerate().filter(|(_, it)| filter(it));
-        let best = targets.min_by_key(|(_, it)| (penalty(it), Reverse(it.count_bytes())));
+        let best = targets.min_by_key(|(_, it)| (penalty(it), Reverse(it.held_bytes)));
         best.map(|(index, _)| index)
     }
 
@@ -286,10 +304,14 @@ impl ResumableUpload {
             now,
         ));
         (self.current, self.queried_at, self.referral) = (index, None, None);
-        self.targets[index].is_silent = false;
+        self.awaits_turn = false;
         let target = &mut self.targets[index];
         (target.query, target.failure, target.is_slow) = (None, None, false);
-        target.held_bytes.get_or_insert(0);
+        (
+            target.is_silent,
+            target.is_outdated,
+            target.has_other_sender,
+        ) = (false, false, false);
         UploadStep::Call(target.node)
     }
 
@@ -313,8 +335,15 @@ impl ResumableUpload {
         now: Instant,
     ) {
         let has_mismatch = self.count_failures(UploadFailure::Mismatch) > 0;
-        if let Some(watchdog) = &mut self.watchdog {
-            watchdog.record_status(held_bytes, terms, now);
+        self.awaits_turn = self.is_shared && held_bytes.is_none();
+        match &mut self.watchdog {
+            // If the node stalls, the process that is sending moves first, and this one only if the stall lasts.
+            Some(watchdog) if self.awaits_turn => watchdog.record_wait(STALL_TIMEOUT, now),
+            Some(watchdog) => watchdog.record_status(held_bytes, terms, now),
+            None => {}
+        }
+        for target in self.targets.iter_mut().filter(|_| self.awaits_turn) {
+            target.is_outdated = !target.is_fallback;
         }
         let Some(HeldBytes {
             received, written, ..
@@ -324,8 +353,9 @@ impl ResumableUpload {
         };
         self.referral = None;
         self.targets[self.current].has_restarted |= has_mismatch;
+        self.targets[self.current].is_outdated = false;
         if !self.has_small_body() {
-            self.targets[self.current].held_bytes = Some(received);
+            self.targets[self.current].held_bytes = received;
             (partners.iter()).for_each(|&it| self.record_holder(it, written.min(received)));
         }
     }
@@ -348,15 +378,21 @@ impl ResumableUpload {
         self.referral = Some(node);
     }
 
-    /// Records that `node` has answered a query with `held_bytes`.
-    pub fn record_offset(&mut self, node: Principal, held_bytes: u64, now: Instant) {
+    /// Records that `node` has answered a query with `held_bytes`, and whether another process is sending to it.
+    pub fn record_offset(
+        &mut self,
+        node: Principal,
+        (held_bytes, has_other_sender): (u64, bool),
+        now: Instant,
+    ) {
         let held_bytes = held_bytes.min(self.body_length) * u64::from(!self.has_small_body());
         if let Some(target) = self.find_target(node)
             && let Some(Query::Sent(sent_at)) = target.query
         {
             let is_late = now - sent_at > STALL_TIMEOUT;
             target.query = Some(Query::Answered { at: now, is_late });
-            (target.held_bytes, target.failure, target.is_silent) = (Some(held_bytes), None, false);
+            (target.held_bytes, target.failure, target.is_silent) = (held_bytes, None, false);
+            (target.is_outdated, target.has_other_sender) = (false, has_other_sender);
         }
     }
 
@@ -381,7 +417,7 @@ impl ResumableUpload {
         };
         let is_first = target.failure.replace(failure).is_none();
         (target.query, target.is_silent) = (None, false);
-        target.held_bytes.get_or_insert(0);
+        (target.is_outdated, target.has_other_sender) = (false, false);
         target.delay_retry(now);
         self.queried_at.take_if(|_| is_first);
     }
@@ -424,7 +460,7 @@ impl ResumableUpload {
 
     /// Lists the nodes at which a later attempt can resume, with their bytes.
     pub fn list_holders(&self) -> impl Iterator<Item = (Principal, u64)> {
-        let holders = self.targets.iter().map(|it| (it.node, it.count_bytes()));
+        let holders = self.targets.iter().map(|it| (it.node, it.held_bytes));
         holders.filter(|(_, bytes)| *bytes > 0)
     }
 
@@ -445,7 +481,7 @@ impl ResumableUpload {
         if held_bytes > 0 {
             self.add_target(node, false);
             if let Some(target) = self.find_target(node) {
-                target.held_bytes = target.held_bytes.max(Some(held_bytes));
+                target.held_bytes = target.held_bytes.max(held_bytes);
                 target.is_fallback = false;
             }
         }
@@ -455,7 +491,9 @@ impl ResumableUpload {
         if self.targets.len() < MAX_TARGET_COUNT && !self.contains(node) {
             self.targets.push(Target {
                 node,
-                held_bytes: Some(0),
+                held_bytes: 0,
+                is_outdated: false,
+                has_other_sender: false,
                 is_fallback,
                 is_silent: false,
                 is_slow: false,
@@ -469,10 +507,6 @@ impl ResumableUpload {
 }
 
 impl Target {
-    fn count_bytes(&self) -> u64 {
-        self.held_bytes.unwrap_or(0)
-    }
-
     fn delay_retry(&mut self, now: Instant) {
         let count = self.retry.map_or(0, |it| it.0);
         self.retry = Some((count + 1, now + RETRY_BACKOFF.compute_delay(count)));

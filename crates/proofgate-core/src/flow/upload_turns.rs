@@ -19,12 +19,14 @@ pub struct UploadTurns {
     slow_turn_count: u32,
     /// The latest time at which the sender was fast enough, and the node's bytes at that time.
     on_pace: Option<(Instant, u64)>,
+    /// The time and the bytes of the previous sample.
+    previous: Option<(Instant, u64)>,
 }
 
 impl UploadTurns {
     /// Starts the turn of the next sender.
     pub fn start_turn(&mut self) {
-        self.on_pace = None;
+        (self.on_pace, self.previous) = (None, None);
     }
 
     /// Records that the node has `received_bytes`. Returns whether the turn ends, which it does only if `has_waiter`.
@@ -35,15 +37,22 @@ impl UploadTurns {
         has_waiter: bool,
         now: Instant,
     ) -> bool {
-        let (since, start_bytes) = *self.on_pace.get_or_insert((now, received_bytes));
+        let sample = (now, received_bytes);
+        let on_pace = *self.on_pace.get_or_insert(sample);
+        let previous = self.previous.replace(sample).unwrap_or(sample);
         let min_rate = f64::from(RoundSettings::default().min_upload_rate) / 2.0;
-        let earned_time = received_bytes.saturating_sub(start_bytes) as f64 / min_rate;
-        if !is_awaiting_sender || now - since <= Duration::from_secs_f64(earned_time) {
-            self.on_pace = Some((now, received_bytes));
+        let is_fast_since = |(time, start_bytes): (Instant, u64)| {
+            let earned_time = received_bytes.saturating_sub(start_bytes) as f64 / min_rate;
+            now - time <= Duration::from_secs_f64(earned_time)
+        };
+        if !is_awaiting_sender || is_fast_since(on_pace) {
+            self.on_pace = Some(sample);
             return false;
         }
-        let ends =
-            has_waiter && now - since >= SLOW_TURN_DURATIONS.compute_delay(self.slow_turn_count);
+        // A sender that has recovered from a pause is as fast as its successor would be.
+        let ends = has_waiter
+            && now - on_pace.0 >= SLOW_TURN_DURATIONS.compute_delay(self.slow_turn_count)
+            && !is_fast_since(previous);
         self.slow_turn_count += u32::from(ends);
         ends
     }
@@ -71,6 +80,16 @@ mod tests {
         assert_eq!(run_turn(&mut UploadTurns::default(), 250_000, 0), None);
         let end_ms = run_turn(&mut UploadTurns::default(), 150_000, 5_000);
         assert_eq!(end_ms, Some(5_000));
+    }
+
+    #[test]
+    fn sender_that_has_recovered_from_a_pause_keeps_its_turn() {
+        let (start, mut turns) = (Instant::now(), UploadTurns::default());
+        for time_ms in (0..5_000_u64).step_by(STATUS_INTERVAL.as_millis() as usize) {
+            let received_bytes = 500 * time_ms.saturating_sub(800);
+            let now = start + Duration::from_millis(time_ms);
+            assert!(!turns.record_progress(received_bytes, true, true, now));
+        }
     }
 
     #[test]

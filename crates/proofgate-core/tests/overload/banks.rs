@@ -164,7 +164,9 @@ impl World {
                     .as_mut()
                     .filter(|it| it.is_queried(node))
                 {
-                    Some(upload) if is_taken => upload.record_offset(node, held_bytes, instant),
+                    Some(upload) if is_taken => {
+                        upload.record_offset(node, (held_bytes, false), instant)
+                    }
                     Some(upload) => {
                         upload.record_failure(node, UploadFailure::Unavailable, instant)
                     }

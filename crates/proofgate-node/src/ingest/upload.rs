@@ -234,6 +234,7 @@ impl OpenUpload {
             self.check_left_out()?;
             let credit = Some(Credit {
                 received_bytes: bodies.count_held_bytes(self.id),
+                has_other_sender: (ingest.upload_turns).has_other_sender(self.id, &self.upload),
                 ..Credit::default()
             });
             let partners = Vec::new();

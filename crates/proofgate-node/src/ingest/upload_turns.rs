@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     sync::{Arc, Weak},
+    time::Duration,
 };
 
 use futures::FutureExt;
@@ -10,6 +11,7 @@ use parking_lot::Mutex;
 use proofgate_core::{
     SubmissionId,
     flow::{MAX_STATUS_INTERVAL, UploadTurns},
+    timeouts::STALL_TIMEOUT,
 };
 use proofgate_dataplane::body::Transfer;
 use proofgate_proto::upload::{STATUS_INTERVAL, Upload};
@@ -26,6 +28,8 @@ pub(super) struct TurnTable(Mutex<HashMap<SubmissionId, Weak<BodyTurns>>>);
 struct BodyTurns {
     /// Its queue is in order of arrival.
     turns: tokio::sync::Mutex<UploadTurns>,
+    /// The sender id and the transfer of the call whose turn it is.
+    sender: Mutex<(u64, Weak<Transfer>)>,
     /// The sender id of each waiting call.
     waiters: Mutex<Vec<Weak<u64>>>,
     new_waiter: Notify,
@@ -44,10 +48,22 @@ impl Drop for TableEntry<'_> {
 }
 
 impl TurnTable {
+    /// Returns whether bytes of the body `id` are arriving from a process other than that of `query`.
+    pub fn has_other_sender(&self, id: SubmissionId, query: &Upload) -> bool {
+        let table = self.0.lock();
+        let body = table.get(&id).and_then(Weak::upgrade);
+        let (sender_id, transfer) = body.map(|it| it.sender.lock().clone()).unwrap_or_default();
+        let is_sending = |transfer: Arc<Transfer>| {
+            let idle_time = Duration::from_millis(transfer.get_idle_ms().into());
+            transfer.count_received_bytes() > 0 && idle_time < STALL_TIMEOUT
+        };
+        sender_id != query.sender_id && transfer.upgrade().is_some_and(is_sending)
+    }
+
     /// Runs `receive` once the earlier calls for the body `id` have ended, and cancels it if a later one takes over.
     pub async fn run_in_turn<T>(
         &self,
-        (id, upload, transfer): (SubmissionId, &Upload, &Transfer),
+        (id, upload, transfer): (SubmissionId, &Upload, &Arc<Transfer>),
         receive: impl Future<Output = Result<T, Status>>,
     ) -> Result<T, Status> {
         let entry = {
@@ -62,6 +78,7 @@ impl TurnTable {
             None => body.wait_for_turn(upload, transfer).await,
         };
         turns.start_turn();
+        *body.sender.lock() = (upload.sender_id, Arc::downgrade(transfer));
         let keep_turn = async move {
             // A whole body is stored whatever its sender does, and later calls wait for that result.
             while transfer.count_received_bytes() < upload.length {

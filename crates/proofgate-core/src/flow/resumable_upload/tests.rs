@@ -13,6 +13,8 @@ enum Response {
     Wait,
     /// The same, with a referral to the node with this index.
     Refer(usize),
+    /// It receives the body from another process of the bank, and keeps calls waiting for their turn.
+    OtherSender,
     /// It answers queries, and no call.
     Stuck,
     Silent,
@@ -92,9 +94,16 @@ fn run_upload(is_resumed: bool, script: impl Fn(u64, &mut [Node; 6])) -> Trace {
                 Response::Error(failure) => upload.record_failure(principal, failure, now),
                 Response::Silent => {}
                 Response::Defer => upload.record_wait(principal, STALL_TIMEOUT, now),
-                _ if !is_callee => upload.record_offset(principal, node.held_bytes, now),
+                _ if !is_callee => {
+                    let has_other_sender = node.response == Response::OtherSender;
+                    upload.record_offset(principal, (node.held_bytes, has_other_sender), now);
+                }
                 Response::Stuck => {}
-                Response::Wait | Response::Refer(_) if now < status_at => {}
+                Response::Wait | Response::Refer(_) | Response::OtherSender if now < status_at => {}
+                Response::OtherSender => {
+                    upload.record_status(None, &[], Some(terms), now);
+                    status_at = now + STATUS_INTERVAL;
+                }
                 Response::Wait | Response::Refer(_) => {
                     if let Response::Refer(index) = node.response {
                         upload.record_referral(principals[index]);
@@ -250,6 +259,35 @@ fn restarted_bank_finds_the_node_that_has_most() {
     });
     assert_eq!(trace.list_callees(), [0, 3]);
     assert!(trace.sent_bytes < 220_000, "{trace:?}");
+}
+
+#[test]
+fn process_that_awaits_its_turn_outlasts_the_stall_timeout_of_the_sender() {
+    for (stall_ms, expected) in [(1_700, &[0][..]), (2_300, &[0, 1, 0])] {
+        let trace = run_upload(true, |time_ms, nodes| {
+            nodes[1].held_bytes = BLOCK_BYTES as u64;
+            nodes[0].response = match (1_010..1_010 + stall_ms).contains(&time_ms) {
+                true => Response::Silent,
+                false => Response::OtherSender,
+            };
+        });
+        assert_eq!(trace.list_callees(), expected, "{trace:?}");
+    }
+}
+
+/// The sender has moved to the partner, which has fewer bytes, and so has left its turn to this process.
+#[test]
+fn process_whose_turn_comes_waits_behind_the_sender_at_another_node() {
+    let trace = run_upload(true, |time_ms, nodes| {
+        let sender_index = usize::from(time_ms >= 1_000);
+        set_response(nodes, false, Response::Normal);
+        nodes[sender_index].response = Response::OtherSender;
+        if time_ms == 990 {
+            (nodes[0].held_bytes, nodes[1].held_bytes) = (500_000, BLOCK_BYTES as u64);
+        }
+    });
+    assert_eq!(trace.list_callees(), [0, 1], "{trace:?}");
+    assert!(trace.sent_bytes < MIN_SAVED_BYTES, "{trace:?}");
 }
 
 #[test]
