@@ -3,16 +3,18 @@
     cargo build -p proofgate-model --example statistics_rounds
     python benches/hostile_statistics.py target/debug/examples/statistics_rounds credit.csv
 
-Running statistics do not affect training, so one run of plain FedAvg gives each bank's statistics
-under any rule. The attacker knows the others' codes and the test rows, and forges its codes within
+Running statistics do not affect training, so one run of the default optimizer gives each bank's
+statistics under any rule. The attacker knows the others' codes and the test rows, and forges its codes within
 the proven bounds. A cell is the largest loss of ROC-AUC against the plain mean of the honest banks,
 in any round but the first, for the layer momenta 0.1 and 0.01.
 
-With `--weights`, one attacker of 20 sends true statistics instead, and weights within the default
-L2 bound. It is compared with the same training in which that bank is honest.
+With `--weights`, one attacker of 20 also sends the worst weights within the default L2 bound. A cell
+is then the loss through those, against the same training in which that bank is honest, plus the
+further loss through its statistics.
 """
 
 import argparse
+import itertools
 import json
 import subprocess
 import tempfile
@@ -24,9 +26,10 @@ from torch import nn
 
 BANK_COUNT, ROUND_COUNT, BATCH_COUNT, TRAINING_ROW_COUNT = 20, 16, 30, 24_000
 MOMENTA = (0.1, 0.01)
+SERVER_MOMENTUM, WARM_UP_ROUND_COUNT = 0.5, 3
 FULL = 32_767
-# The offsets of a channel's codes; see docs/models.md.
-GROWTH, MAGNITUDES, FLAGS, SUBLEVELS = 18, 54, 71, 80
+# The levels of the rise and the fall of a mean, and of those of a variance; see docs/models.md.
+LEVEL_COUNTS, SUBLEVEL_COUNT = (18, 18, 36, 3), 4
 
 
 def create_rows(path: Path, case: str, rng: np.random.Generator):
@@ -69,7 +72,8 @@ def train_rounds(path: Path, case: str, seed: int, attack=None):
     factors = np.array([rate * (1 - rate) ** np.arange(BATCH_COUNT)[::-1] for rate in MOMENTA])
     test_rows = slice(TRAINING_ROW_COUNT, TRAINING_ROW_COUNT + 3_000)
     scorer = attack and Scorer(features[test_rows], labels[test_rows])
-    for _ in range(ROUND_COUNT):
+    step = torch.zeros_like(weights)
+    for number in range(1, ROUND_COUNT + 1):
         trained, additions = [], []
         for bank in range(BANK_COUNT):
             nn.utils.vector_to_parameters(weights.clone(), parameters)
@@ -85,9 +89,11 @@ def train_rounds(path: Path, case: str, seed: int, attack=None):
             additions.append(np.tensordot(factors, batches, 1))
             trained.append(nn.utils.parameters_to_vector(parameters).detach())
         trained, additions = torch.stack(trained), np.stack(additions, 1)
-        weights = (
-            attack.take_step(scorer, weights, trained, additions) if attack else trained.mean(0)
-        )
+        start = weights + (SERVER_MOMENTUM * step if number > WARM_UP_ROUND_COUNT else 0)
+        result = start + (trained - weights).mean(0)
+        if attack:
+            result = attack.take_step(scorer, start, trained - weights, additions)
+        weights, step = result, result - weights
         rounds.append((weights, additions))
     return features[test_rows], labels[test_rows], rounds
 
@@ -133,17 +139,17 @@ class Scorer:
 
 
 class WeightAttack:
-    """FedAvg under the default L2 bound. Bank 0 is hostile from `first_round` on."""
+    """Steps under the default L2 bound. Bank 0 is hostile from `first_round` on."""
 
     def __init__(self, momentum_index: int, first_round: int):
         self.momentum_index, self.first_round, self.bound = momentum_index, first_round, 8.0
         self.statistics, self.aucs = np.array([0.0, 1.0]), []
 
-    def take_step(self, scorer: Scorer, weights, trained, additions: np.ndarray) -> torch.Tensor:
+    def take_step(self, scorer: Scorer, weights, updates, additions: np.ndarray) -> torch.Tensor:
         retention = (1 - MOMENTA[self.momentum_index]) ** BATCH_COUNT
         self.statistics = retention * self.statistics + additions[self.momentum_index].mean(0)
-        norms = (trained - weights).norm(dim=1, keepdim=True)
-        updates = (trained - weights) * (self.bound / norms).clamp(max=1)
+        norms = updates.norm(dim=1, keepdim=True)
+        updates = updates * (self.bound / norms).clamp(max=1)
         parameters = list(scorer.network.requires_grad_().parameters())
         update, others, outcomes = updates[0], weights + updates[1:].sum(0) / BANK_COUNT, []
         for step in range(11 if len(self.aucs) + 1 >= self.first_round else 1):
@@ -155,13 +161,6 @@ class WeightAttack:
         self.bound = max(1.5 * float(norms.median()), (0.8 if self.aucs else 0.1) * self.bound)
         self.aucs.append(min(outcomes)[0])
         return min(outcomes)[2]
-
-
-def measure_weight_loss(path: Path, case: str, seed: int, index: int, first_round: int) -> float:
-    honest, hostile = WeightAttack(index, ROUND_COUNT + 1), WeightAttack(index, first_round)
-    for attack in (honest, hostile):
-        train_rounds(path, case, seed, attack)
-    return np.subtract(honest.aucs, hostile.aucs)[1:].max()
 
 
 class Rules:
@@ -184,39 +183,42 @@ class Rules:
         return np.frombuffer(reply, "<f4").reshape(-1, 2).astype(float)
 
 
-def list_forgeries(code_count: int):
-    """List one channel's codes: full up to some level, with or without a false outlier above."""
-    for sign in (1, -1):
-        for count in range(1, 23):
-            for outlier in (0, 1):
-                levels = np.r_[np.full(count, sign), 0, -sign * outlier, np.zeros(36)]
-                codes = np.ones(code_count)
-                codes[:GROWTH], codes[GROWTH:MAGNITUDES] = levels[:GROWTH], levels[:36]
-                codes[MAGNITUDES:FLAGS] = abs(levels[1:GROWTH])
-                codes[SUBLEVELS::2] = sign
-                yield codes * FULL
+def list_forgeries():
+    """List one channel's codes. A side is full up to some level, with or without its flags.
+
+    The other direction is empty, and either supports the others' changes with its flags or not.
+    """
+    for is_rise, count, has_flags, has_other_flags in itertools.product(
+        (True, False), range(1, 23), (True, False), (True, False)
+    ):
+        if count in (1, 2, 22) or (has_flags and not has_other_flags):
+            codes = []
+            for level_count, is_full in zip(LEVEL_COUNTS, [is_rise, not is_rise] * 2, strict=True):
+                codes += [is_full and index < count for index in range(level_count)]
+                codes += [is_full] * SUBLEVEL_COUNT
+                codes += [has_flags if is_full else has_other_flags] * (SUBLEVEL_COUNT + 1)
+            yield np.where(codes + [True] * 6, FULL, -FULL)
 
 
 def forge_codes(rules: Rules, scorer: Scorer, base: np.ndarray, own: np.ndarray, take_step):
     """Return the worst codes that a Frank-Wolfe search finds, from the true ones in `own`."""
-    _, levels, *sparse, _ = json.loads(rules.call(b"p"))
-    channel_count, end = len(base), 1 + levels["dimension"]
-    forgeries = np.array(list(list_forgeries(levels["dimension"] // channel_count)))
-    offsets = np.arange(forgeries.shape[1])
-    is_growth = ((offsets >= GROWTH) & (offsets < MAGNITUDES)) | (
-        offsets >= (SUBLEVELS + len(offsets)) / 2
-    )
+    weights, levels, sparse, _ = json.loads(rules.call(b"p"))
+    channel_count, start = len(base), weights["dimension"]
+    end = start + levels["dimension"]
+    forgeries = np.array(list(list_forgeries()))
+    is_growth = np.arange(forgeries.shape[1]) >= 2 * (LEVEL_COUNTS[0] + 2 * SUBLEVEL_COUNT + 1)
 
     def create_update(codes: np.ndarray, sparse_codes: np.ndarray | float) -> np.ndarray:
         update = own.astype(float)
-        update[1:end] = codes.ravel()
-        if sparse:
-            update[end : end + 2 * channel_count] = np.ravel(sparse_codes)
+        update[start:end] = codes.ravel()
+        update[end : end + 2 * channel_count] = np.ravel(sparse_codes)
         return update
 
     tiled = (np.tile(codes, channel_count) for codes in forgeries)
     outcomes = np.array([take_step(create_update(codes, 0)) for codes in tiled])
+    # Only the inputs have a sparse part, and a variance cannot fall through it.
     units = np.column_stack([np.sqrt(base[:, 1]) / 2, base[:, 1]])
+    units[scorer.features.shape[1] :] = 0
     candidates, honest = [own], take_step(own)
     # A rare feature's variance can rise without limit, which hides the gradient of the others.
     for max_ratio in (3, np.inf):
@@ -226,8 +228,9 @@ def forge_codes(rules: Rules, scorer: Scorer, base: np.ndarray, own: np.ndarray,
             descent = scorer.compute_descent(statistics)
             best = np.where(is_allowed, outcomes * descent, -np.inf).argmax(0)
             codes = np.where(is_growth, forgeries[best[:, 1]], forgeries[best[:, 0]])
-            radius = sparse[0]["squared_norm_bound"] ** 0.5 if sparse else 0
-            direction = descent * units / (np.linalg.norm(descent * units) + 1e-300)
+            radius = sparse["squared_norm_bound"] ** 0.5
+            gains = np.maximum(descent * units, [-np.inf, 0])
+            direction = gains / (np.linalg.norm(gains) + 1e-300)
             vertex = create_update(codes, np.clip(radius * direction, -FULL, FULL))
             update = np.trunc(update + (vertex - update) * 2 / (step + 2))
             candidates.append(update)
@@ -265,6 +268,13 @@ def measure_loss(program: Path, training, momentum_index: int, scenario: list[in
     return max(losses[1:])
 
 
+def measure_combined_loss(options, case: str, index: int, first_round: int) -> str:
+    honest, hostile = WeightAttack(index, ROUND_COUNT + 1), WeightAttack(index, first_round)
+    _, training = (train_rounds(options.table, case, options.seed, it) for it in (honest, hostile))
+    loss = measure_loss(options.program, training, index, [1, BANK_COUNT, first_round])
+    return f"{np.subtract(honest.aucs, hostile.aucs)[1:].max():.3f} + {loss:.3f}"
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=Path, help="the example statistics_rounds")
@@ -275,7 +285,7 @@ def main() -> None:
         default="1/20/1,1/20/9,0/20/1",
         help="each: hostile banks/all banks/first hostile round",
     )
-    parser.add_argument("--weights", action="store_true", help="attack the weights instead")
+    parser.add_argument("--weights", action="store_true", help="also attack the weights")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--cache", type=Path, default=tempfile.mkdtemp(), help="keeps the training")
     options = parser.parse_args()
@@ -288,12 +298,12 @@ def main() -> None:
         for scenario in options.scenarios.split(","):
             counts = list(map(int, scenario.split("/")))
             losses = [
-                measure_weight_loss(options.table, case, options.seed, index, counts[2])
+                measure_combined_loss(options, case, index, counts[2])
                 if options.weights
-                else measure_loss(options.program, training, index, counts)
+                else f"{measure_loss(options.program, training, index, counts):.3f}"
                 for index in (0, 1)
             ]
-            print(f"{case:12} {scenario:10} {losses[0]:.3f}, {losses[1]:.3f}", flush=True)
+            print(f"{case:12} {scenario:10} {losses[0]}, {losses[1]}", flush=True)
 
 
 if __name__ == "__main__":

@@ -23,10 +23,16 @@ fn read_words(count: usize) -> std::io::Result<Vec<[u8; 4]>> {
     Ok(words)
 }
 
-/// Returns a model with one `weight`, and layers of `widths` channels, which have `moments`.
+/// Returns a model with layers of `widths` channels, which have `moments`. All but the first follow a matrix of `weight`.
 fn create_model(weight: f32, widths: &[usize], mut moments: &[[u8; 4]]) -> Model {
-    let mut tensors = vec![("weight".to_owned(), vec![weight.to_le_bytes()])];
+    let mut tensors = Vec::new();
     for (index, width) in widths.iter().enumerate() {
+        if index > 0 {
+            tensors.push((
+                format!("dense{index}.weight"),
+                vec![weight.to_le_bytes(); *width],
+            ));
+        }
         let layer = moments
             .split_off(..2 * width)
             .expect("two words per channel");
@@ -36,7 +42,8 @@ fn create_model(weight: f32, widths: &[usize], mut moments: &[[u8; 4]]) -> Model
         }
     }
     let views = tensors.iter().map(|(name, values)| {
-        TensorView::new(name, Dtype::F32, vec![values.len()], values.as_flattened())
+        let shape = [values.len(), 1][..1 + usize::from(name.ends_with(".weight"))].to_vec();
+        TensorView::new(name, Dtype::F32, shape, values.as_flattened())
     });
     Model::from_tensors(&Vec::from_iter(views), &[]).expect("the statistics are finite")
 }
@@ -50,7 +57,10 @@ fn main() -> Result<(), Box<dyn Error>> {
         create_model(0.0, &widths, &initial),
         OptimizerState::default(),
     );
-    let (settings, mut inputs) = (TrainingSettings::default(), PlanInputs::new(1));
+    let (settings, mut inputs) = (
+        TrainingSettings::default(),
+        PlanInputs::new(model.get_dimension()),
+    );
     inputs.profile = UpdateProfile::new(&model);
     let mut request = [0];
     while stdin().read(&mut request)? > 0 {
@@ -59,7 +69,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             b"p" => serde_json::to_vec(&Vec::from_iter(plan.list_segments()))?,
             b"e" => {
                 let moments = read_words(2 * channel_count)?;
-                let trained = create_model(model.to_flat()[0] + 0.1, &widths, &moments);
+                let trained = create_model(model.to_flat()[0] + 0.01, &widths, &moments);
                 let update = model.compute_update(&trained.get_tensors())?;
                 let codes = encode_update(&plan, &update, &mut rand::rng())?.values;
                 codes.iter().flat_map(|code| code.to_le_bytes()).collect()

@@ -4,16 +4,16 @@
 //! of the rules on, each channel therefore has an *anchor*: a mean and a variance that only a majority moves.
 //! `journal/bugs/two-diverged-banks-set-the-statistics.md` has the argument.
 
-use crate::first_level::{SUBLEVEL_CODE_COUNT, trim_first_levels};
 use crate::histogram::{count_banks, estimate_norm, remove_idle};
-use crate::levels::{CODE_COUNT, Levels, Support};
+use crate::levels::{RareChange, Support};
+use crate::sides::{SIDE_CODE_COUNT, Sides};
 use crate::{Fall, Moments, NormBin, SumWeights};
 
-/// The flags that follow a channel's levels.
+/// The flags that follow a channel's sides.
 const VOTE_COUNT: usize = 4;
 
-/// The codes per channel: the levels, the votes and the sublevels.
-pub(crate) const ANCHORED_CODE_COUNT: usize = CODE_COUNT + VOTE_COUNT + SUBLEVEL_CODE_COUNT;
+/// The codes per channel: the sides and the votes.
+pub(crate) const ANCHORED_CODE_COUNT: usize = SIDE_CODE_COUNT + VOTE_COUNT;
 
 /// The largest deviation, and distance from the anchor's mean, in deviations of the anchor. It admits
 /// a column that any minority has in cents instead of dollars.
@@ -36,23 +36,15 @@ fn has_diverged_minority(norms: &[NormBin]) -> bool {
     estimate_norm(&norms, rank) > DIVERGED_NORM_RATIO * estimate_norm(&norms, bank_count / 2)
 }
 
-/// Writes the [`VOTE_COUNT`] flags of one channel. None depends on the layer's momentum.
-pub(crate) fn encode_votes(
-    levels: &Levels,
-    codes: &mut [i16],
-    [base, trained]: [Moments; 2],
-    fall: Fall,
-) {
-    let flags: [bool; VOTE_COUNT] = [
+/// Returns the flags of one channel. None depends on the layer's momentum.
+pub(crate) fn list_votes([base, trained]: [Moments; 2], fall: Fall) -> [bool; VOTE_COUNT] {
+    [
         trained != base,
         trained.mean > base.mean,
         trained.mean < base.mean,
         // The variance of the input is then over 1/32 of the model's.
         trained.variance != base.variance && fall < Fall::Steepest,
-    ];
-    for (code, flag) in codes.iter_mut().zip(flags) {
-        *code = i16::from(flag) * levels.full_code;
-    }
+    ]
 }
 
 /// What one round's sums say about a channel.
@@ -71,18 +63,33 @@ struct Channel {
 
 impl Channel {
     fn new(
-        levels: &Levels,
+        sides: &Sides,
         [base, mut anchor]: [Moments; 2],
-        (sums, sparse_sums): (&[i32], &[i32]),
+        (sums, sparse_sums): (&[i32], [i32; 2]),
         weights: SumWeights,
+        is_hidden: bool,
     ) -> Self {
-        let [changed, mean_rise, mean_fall, varied]: [f64; VOTE_COUNT] =
-            std::array::from_fn(|index| levels.to_share(sums[CODE_COUNT + index], weights));
+        let fractions: [f64; ANCHORED_CODE_COUNT] =
+            std::array::from_fn(|index| sides.decode_fraction(sums[index], weights));
+        let [.., changed, mean_rise, mean_fall, varied] = fractions;
         let majority = (changed / 2.0).max(MIN_MAJORITY);
-        let sublevel_sums = &sums[CODE_COUNT + VOTE_COUNT..];
-        let trimmed = trim_first_levels(levels, sublevel_sums, sparse_sums, weights);
-        let apply_change = |support| levels.apply_change(base, (sums, trimmed), weights, support);
-        let supported = apply_change(Support::for_majority(majority, false));
+        let (levels, fills) = (&sides.levels, sides.convert_fractions(&fractions));
+        let apply_change = |support, rare_change| {
+            let change = (sides.find_supported_change(
+                (&fractions, sparse_sums),
+                weights,
+                support,
+                is_hidden,
+            ))
+            .unwrap_or_else(|| levels.find_supported_change(&fills, support));
+            let rare_change = if is_hidden {
+                RareChange::None
+            } else {
+                rare_change
+            };
+            levels.apply_change(base, &fills, change, rare_change)
+        };
+        let supported = apply_change(Support::for_majority(majority), RareChange::Keep);
         if mean_rise >= majority && supported.mean > anchor.mean
             || mean_fall >= majority && supported.mean < anchor.mean
         {
@@ -97,7 +104,7 @@ impl Channel {
         };
         let offset_mean = |offset| (f64::from(anchor.mean) + offset) as f32;
         // Only false codes lower a variance against such a rise, or far below the majority's.
-        let may_fall = levels.get_large_rise_share(sums, weights) < MIN_MAJORITY;
+        let may_fall = levels.get_large_rise_share(&fills) < MIN_MAJORITY;
         let min_variance = if may_fall {
             supported.variance / 4.0
         } else {
@@ -106,8 +113,8 @@ impl Channel {
         let max_variance = ((deviation * deviation) as f32).max(base.variance);
         // A statistic that is already beyond a limit may stay, or return.
         Self {
-            proposed: apply_change(Support::for_minority(weights)),
-            supported_or_rare: apply_change(Support::for_majority(majority, true)),
+            proposed: apply_change(Support::for_minority(weights), RareChange::Raise),
+            supported_or_rare: apply_change(Support::for_majority(majority), RareChange::Raise),
             supported,
             anchor,
             mean_limits: [
@@ -128,14 +135,14 @@ impl Channel {
 }
 
 /// Applies `sums` and `sparse_sums` to `statistics`, and returns the next anchors. Without `anchors`, they start at the model's means.
-/// `norms` are those of the banks' weights.
+/// `norms` are those of the banks' weights, and `hidden_flags` marks the channels of hidden units.
 ///
 /// A bank that has diverged is wrong in many channels, and in some of them within the limits. So if
 /// one channel would exceed a limit, all follow only the majority in this round.
 pub(crate) fn apply_anchored_levels(
-    levels: &Levels,
+    sides: &Sides,
     statistics: &mut [Moments],
-    anchors: &[Moments],
+    (anchors, hidden_flags): (&[Moments], &[bool]),
     ([sums, sparse_sums], norms): ([&[i32]; 2], &[NormBin]),
     weights: SumWeights,
 ) -> Vec<Moments> {
@@ -146,11 +153,12 @@ pub(crate) fn apply_anchored_levels(
             ..base
         };
         let anchor = anchors.get(index).copied().unwrap_or(initial);
-        Channel::new(levels, [base, anchor], sums, weights)
+        Channel::new(sides, [base, anchor], sums, weights, hidden_flags[index])
     };
-    let channel_sums = statistics
-        .iter()
-        .zip(sums.chunks(ANCHORED_CODE_COUNT).zip(sparse_sums.chunks(2)));
+    let channel_sums = statistics.iter().zip(
+        sums.chunks(ANCHORED_CODE_COUNT)
+            .zip(sparse_sums.as_chunks().0.iter().copied()),
+    );
     let channels = Vec::from_iter(channel_sums.enumerate().map(create_channel));
     let is_within_limits = (channels.iter()).all(|it| it.clamp_moments(it.proposed) == it.proposed);
     for (moments, channel) in statistics.iter_mut().zip(&channels) {

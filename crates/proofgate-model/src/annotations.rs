@@ -12,6 +12,7 @@ use crate::{Dtype, ModelError, Normalization};
 const FORMAT_KEY: &str = "format";
 const DTYPES_KEY: &str = "proofgate.dtypes";
 const EXCLUDED_KEY: &str = "proofgate.excluded";
+const INPUTS_KEY: &str = "proofgate.inputs";
 const LABELS_KEY: &str = "proofgate.labels";
 const ORDER_KEY: &str = "proofgate.order";
 const ROLES_KEY: &str = "proofgate.roles";
@@ -24,7 +25,7 @@ const VERSION_KEY: &str = "proofgate.version";
 pub(crate) enum Version {
     /// Records only the excluded names, among which are the running statistics.
     One,
-    /// Stored as version 3 if it has roles or labels.
+    /// Stored as version 3 if it has roles, labels or inputs.
     #[default]
     Two,
 }
@@ -79,8 +80,10 @@ pub(crate) struct Annotations {
     pub excluded: BTreeSet<String>,
     /// The excluded tensors whose role was declared.
     pub roles: BTreeMap<String, ExcludedRole>,
-    /// What distinguishes a tensor from others of its shape, if they are matched by position.
+    /// What distinguishes a tensor from others of its shape, if they are matched by position, or the scaling of an adapter.
     pub labels: BTreeMap<String, String>,
+    /// The statistics that were declared to normalize inputs.
+    pub inputs: BTreeSet<String>,
     /// The tensors in the framework's order, as indices into the sorted names. Empty if unknown.
     pub order: Vec<usize>,
     pub statistics: BTreeSet<Normalization>,
@@ -116,6 +119,9 @@ impl Annotations {
         if get_value(header, VERSION_KEY) == Some("3") {
             annotations.labels = read_json(header, LABELS_KEY, "object of labels")?;
             annotations.roles = read_json(header, ROLES_KEY, "object of roles")?;
+            if get_value(header, INPUTS_KEY).is_some() {
+                annotations.inputs = read_json(header, INPUTS_KEY, "array of names")?;
+            }
         }
         Ok(Some(annotations))
     }
@@ -135,7 +141,10 @@ impl Annotations {
                 (VERSION_KEY, "2".into()),
             ]),
         };
-        if !(self.labels.is_empty() && self.roles.is_empty()) {
+        if !self.inputs.is_empty() {
+            metadata.insert(INPUTS_KEY, write_json(&self.inputs));
+        }
+        if !(self.labels.is_empty() && self.roles.is_empty() && self.inputs.is_empty()) {
             metadata.extend([
                 (LABELS_KEY, write_json(&self.labels)),
                 (ROLES_KEY, write_json(&self.roles)),

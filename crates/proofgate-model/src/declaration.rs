@@ -34,6 +34,10 @@ pub enum Declaration {
     Statistic,
     /// A running variance, and the name of its mean if it has one.
     Variance(Option<String>),
+    /// A running statistic of input features, which can be rare, although a matrix has as many outputs.
+    Input,
+    /// The factor on the output of a LoRA matrix, as a decimal number. The tensor keeps its role.
+    Scaling(String),
     /// A copy of the tensor with this name.
     Tied(String),
 }
@@ -48,6 +52,10 @@ impl FromStr for Declaration {
             ("local", _) => Self::Local,
             ("statistic", _) => Self::Statistic,
             ("variance", _) => Self::Variance(None),
+            ("input", _) => Self::Input,
+            (_, Some(("scaling", factor))) if factor.parse().is_ok_and(f64::is_finite) => {
+                Self::Scaling(factor.into())
+            }
             (_, Some(("variance", mean))) => Self::Variance(Some(mean.into())),
             (_, Some(("tied", source))) => Self::Tied(source.into()),
             _ => return Err(ModelError::UnknownRole(text.into())),
@@ -109,7 +117,8 @@ pub(crate) fn check_declarations(
     annotations: &Annotations,
 ) -> Result<(), ModelError> {
     let get_source = |name| annotations.tied.get(name).map_or(name, String::as_str);
-    let shared = (declarations.iter()).filter(|(_, role)| !matches!(role, Declaration::Tied(_)));
+    let shared = (declarations.iter())
+        .filter(|(_, role)| !matches!(role, Declaration::Tied(_) | Declaration::Scaling(_)));
     let shared = BTreeSet::from_iter(shared.map(|(name, _)| get_source(name)));
     let means = declarations.values().filter_map(|role| match role {
         Declaration::Variance(mean) => mean.as_deref(),

@@ -19,9 +19,11 @@ pub enum ModelError {
     #[error("pattern {pattern:?} matches no tensor")]
     UnmatchedPattern { pattern: String },
     #[error(
-        "the role {0:?} is unknown, expected shared, frozen, local, statistic, variance, variance:MEAN or tied:SOURCE"
+        "the role {0:?} is unknown, expected shared, frozen, local, statistic, variance, variance:MEAN, input, scaling:FACTOR or tied:SOURCE"
     )]
     UnknownRole(String),
+    #[error("tensor {name:?} is declared \"input\", but is no running statistic")]
+    InputWithoutStatistic { name: String },
     #[error(
         "no suitable role is declared for {names:?}. {reason}: pass roles={{PATTERN: ROLE}} to write_initial_model, or --role PATTERN=ROLE on the command line"
     )]

@@ -164,6 +164,7 @@ fn read_options(
             options.statistics = recorded.statistics;
             options.tied = recorded.tied;
             annotations.dtypes = recorded.dtypes;
+            annotations.inputs = recorded.inputs;
             annotations.labels = recorded.labels;
             annotations.order = recorded.order;
             annotations.roles = recorded.roles;
@@ -206,6 +207,11 @@ fn encode_model(
         check_declarations(tensors, &options.kinds, &declarations, &annotations)?;
     }
     let layout = Layout::new(tensors, annotations)?;
+    for (&name, _) in (declarations.iter()).filter(|(_, role)| ***role == Declaration::Input) {
+        if layout.entries[layout.get_index(name)].update_rule != UpdateRule::Statistic {
+            return Err(ModelError::InputWithoutStatistic { name: name.into() });
+        }
+    }
     let mut file = layout.header.clone();
     file.resize(layout.file_length, 0);
     for tensor in tensors {
@@ -286,6 +292,12 @@ fn apply_declarations(
                 averaged_names.extend(mean.as_deref().into_iter().chain([name]));
                 let (mean, spread) = (mean.clone(), Some(Spread::Variance(name.into())));
                 layers.insert(Normalization { mean, spread });
+            }
+            Declaration::Input => _ = annotations.inputs.insert(name.into()),
+            Declaration::Scaling(factor) => {
+                _ = annotations
+                    .labels
+                    .insert(name.into(), format!("scaling:{factor}"))
             }
             Declaration::Tied(source) if source == name => {}
             Declaration::Tied(source) => _ = options.tied.insert(name.into(), source.clone()),

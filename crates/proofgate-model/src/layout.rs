@@ -167,7 +167,7 @@ fn create_entry(tensor: &TensorView, is_excluded: bool) -> Result<Entry, ModelEr
 
 fn check_annotations(entries: &[Entry], annotations: &Annotations) -> Result<(), ModelError> {
     let keys = annotations.dtypes.keys().chain(annotations.labels.keys());
-    for name in annotations.excluded.iter().chain(keys) {
+    for name in (annotations.excluded.iter().chain(&annotations.inputs)).chain(keys) {
         find_index(entries, name)?;
     }
     if let Some(name) = (annotations.roles.keys()).find(|it| !annotations.excluded.contains(*it)) {

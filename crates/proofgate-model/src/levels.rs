@@ -12,11 +12,8 @@ use crate::tensor::saturate_to_f32;
 use crate::{Dtype, Moments, SegmentPlan, SumWeights};
 
 /// With the first bound, one round takes a mean from 0 to 2e10, and a variance from 1 to 3e21.
-const SHIFT_LEVEL_COUNT: usize = 18;
-const GROWTH_LEVEL_COUNT: usize = 36;
-
-/// The offsets of the first level of the shift and of the growth among a channel's codes.
-pub(crate) const FIRST_LEVEL_OFFSETS: [usize; 2] = [0, SHIFT_LEVEL_COUNT];
+pub(crate) const SHIFT_LEVEL_COUNT: usize = 18;
+pub(crate) const GROWTH_LEVEL_COUNT: usize = 36;
 
 /// A false level moves the mean of `n` banks by a small multiple of `LEVEL_RATIO / n` of their own change.
 const LEVEL_RATIO: f64 = 4.0;
@@ -26,7 +23,8 @@ const MAGNITUDE_COUNT: usize = SHIFT_LEVEL_COUNT - 1;
 
 /// Three flags for a change beyond the first level: of a rising mean, a falling mean and a rising variance.
 /// That level's sum does not count such banks, because the others' changes cancel theirs. Two flags for the [`Fall`] follow.
-const FLAG_COUNT: usize = 5;
+const FLAG_COUNT: usize = 3 + FALL_FLAG_COUNT;
+pub(crate) const FALL_FLAG_COUNT: usize = 2;
 
 /// The codes per channel: the levels of the shift and of the growth, the magnitudes, and the flags.
 pub(crate) const CODE_COUNT: usize =
@@ -50,9 +48,6 @@ const MIN_SUPPORT: f64 = 0.28;
 /// The same if one bank can have over a quarter of the weight: more than 1 bank in 3. A bank with a
 /// larger share must be followed, since the others cannot reach [`MIN_STEEP_SHARE`] for its features.
 const MIN_SUPPORT_WITH_HEAVY_BANK: f64 = 0.36;
-
-/// The same for a [trimmed](FirstLevel) first level, so that the next is little more than the banks' own change.
-const MIN_TRIMMED_SUPPORT: f64 = 0.75;
 
 /// Only a bank beyond the bound fills a later level, so that one admits the next from a smaller mean fill:
 /// more than 1 bank in 9, and more than the heaviest possible bank times [`MIN_SUPPORTING_BANKS`].
@@ -105,6 +100,12 @@ pub enum Fall {
     Steepest,
 }
 
+impl Fall {
+    pub(crate) fn list_flags(self) -> [bool; FALL_FLAG_COUNT] {
+        [self >= Self::Steep, self >= Self::Steepest]
+    }
+}
+
 /// Returns one entry per pair of the model's and the bank's statistics. The bank stored them as `dtype`.
 pub(crate) fn compare_falls(layer: &[[Moments; 2]], dtype: Dtype) -> Vec<Fall> {
     let compute_fall = |channel: &[Moments; 2]| {
@@ -134,8 +135,6 @@ pub(crate) struct Support {
     first: f64,
     /// The same for each later level.
     pub later: f64,
-    /// Whether any bank may raise the variance of a feature that the others lack.
-    admits_rare_rise: bool,
 }
 
 impl Support {
@@ -150,28 +149,28 @@ impl Support {
         Self {
             first,
             later: (MIN_SUPPORTING_BANKS * max_share).clamp(MIN_LATER_SUPPORT, first),
-            admits_rare_rise: true,
         }
     }
 
     /// Returns the support that needs `share` of the banks for every level.
-    pub fn for_majority(share: f64, admits_rare_rise: bool) -> Self {
+    pub fn for_majority(share: f64) -> Self {
         Self {
             first: share,
             later: share,
-            admits_rare_rise,
         }
     }
 }
 
-/// The part of a first level that counts, in fractions of its width.
-#[derive(Clone, Copy)]
-pub(crate) struct FirstLevel {
-    /// The mean of the banks' changes.
-    pub fill: f64,
-    /// What a bank that is far beyond the level has added.
-    pub width: f64,
+/// What one bank may do to the variance of a feature that the others lack.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum RareChange {
+    None,
+    Keep,
+    Raise,
 }
+
+/// The means of a channel's codes, as fractions of a full one.
+pub(crate) type Fills = [f64; CODE_COUNT];
 
 /// The widths of the levels of one round.
 pub(crate) struct Levels {
@@ -196,25 +195,24 @@ impl Levels {
         f64::from(sum) / (f64::from(self.full_code) * f64::from(weights.total))
     }
 
-    /// Writes the [`CODE_COUNT`] codes of one channel. Returns the larger of its absolute shift and
-    /// growth, and whether either exceeds its first level.
-    pub fn encode_channel(
-        &self,
-        codes: &mut [i16],
-        change: [Moments; 2],
-        fall: Fall,
-    ) -> (f64, bool) {
-        let [base, trained] = change;
+    /// Returns the widths of the levels of the shift and of the growth.
+    pub fn get_widths(&self) -> [&[f64]; 2] {
+        [&self.shift_widths, &self.growth_widths]
+    }
+
+    /// Returns whether a shift or a growth exceeds its first level.
+    pub fn is_beyond_bound(&self, [shift, growth]: [f64; 2]) -> bool {
+        shift.abs() > self.shift_widths[0] || growth.abs() > self.growth_widths[0]
+    }
+
+    /// Writes the [`CODE_COUNT`] codes of one channel, in version 3 of the rules.
+    pub fn encode_channel(&self, codes: &mut [i16], change: [Moments; 2], fall: Fall) {
+        let ([base, trained], [shift, growth]) = (change, measure_change(change));
         let unit = get_variance_unit(base);
-        let shift =
-            (f64::from(trained.mean) - f64::from(base.mean)) / unit.sqrt() * SHIFT_PER_DEVIATION;
-        let growth = (f64::from(trained.variance) - f64::from(base.variance)) / unit;
-        let flags: [bool; FLAG_COUNT] = [
+        let flags = [
             shift > self.shift_widths[0],
             shift < -self.shift_widths[0],
             growth > self.growth_widths[0],
-            fall >= Fall::Steep,
-            fall >= Fall::Steepest,
         ];
         // A mean can be a variance whose name does not show it, so rounding must not make it negative.
         let full_code = f64::from(self.full_code);
@@ -231,12 +229,10 @@ impl Levels {
         let fills = list_fills(shift, &self.shift_widths)
             .chain(list_fills(growth, &self.growth_widths))
             .chain(list_fills(shift.abs(), &self.shift_widths).skip(1))
-            .chain(flags.map(f64::from));
+            .chain(flags.into_iter().chain(fall.list_flags()).map(f64::from));
         for (code, fill) in codes.iter_mut().zip(fills) {
             *code = round(fill * full_code) as i16;
         }
-        let is_clipped = shift.abs() > self.shift_widths[0] || growth.abs() > self.growth_widths[0];
-        (shift.abs().max(growth.abs()), is_clipped)
     }
 
     /// Counts the levels that a falling variance can reach, in which it cancels the support of a rise.
@@ -247,46 +243,22 @@ impl Levels {
     }
 
     /// Returns a lower bound on the share of the banks whose variance grows at least fivefold.
-    pub fn get_large_rise_share(&self, sums: &[i32], weights: SumWeights) -> f64 {
-        let growth_sums = &sums[SHIFT_LEVEL_COUNT..][..GROWTH_LEVEL_COUNT];
-        let sum = growth_sums.get(self.count_fall_levels() + 1);
-        sum.map_or(0.0, |&sum| self.to_share(sum, weights))
+    pub fn get_large_rise_share(&self, fills: &Fills) -> f64 {
+        let growth_fills = &fills[SHIFT_LEVEL_COUNT..][..GROWTH_LEVEL_COUNT];
+        (growth_fills.get(self.count_fall_levels() + 1)).map_or(0.0, |&fill| fill)
     }
 
-    /// Returns `base` after the change whose codes add up to `sums`. Zero codes leave it unchanged.
-    /// Without `trimmed`, the first levels of the shift and of the growth count whole.
-    pub fn apply_change(
-        &self,
-        base: Moments,
-        (sums, trimmed): (&[i32], Option<[FirstLevel; 2]>),
-        weights: SumWeights,
-        support: Support,
-    ) -> Moments {
+    /// Returns the shift and the growth that have `support`.
+    pub fn find_supported_change(&self, fills: &Fills, support: Support) -> [f64; 2] {
         let (min_support, later_support) = (support.first, support.later);
         let has_support = |index, fill: f64| match index {
-            0 if trimmed.is_some() => fill.abs() >= MIN_TRIMMED_SUPPORT,
             0 => fill.abs() >= min_support,
             _ => fill.abs() >= later_support,
         };
-        let fills: [f64; CODE_COUNT] =
-            std::array::from_fn(|index| self.to_share(sums[index], weights));
         let (shift_fills, remainder) = fills.split_at(SHIFT_LEVEL_COUNT);
         let (growth_fills, remainder) = remainder.split_at(GROWTH_LEVEL_COUNT);
         let magnitudes = &remainder[..MAGNITUDE_COUNT];
-        let [
-            ..,
-            far_rise_share,
-            far_fall_share,
-            far_growth_share,
-            steep_share,
-            steepest_share,
-        ] = fills;
-        let (unit, variance) = (get_variance_unit(base), f64::from(base.variance));
-        let [first_shift, first_growth] =
-            trimmed.unwrap_or(FIRST_LEVEL_OFFSETS.map(|offset| FirstLevel {
-                fill: fills[offset],
-                width: 1.0,
-            }));
+        let [.., far_rise_share, far_fall_share, far_growth_share, _, _] = *fills;
 
         // A bank beyond the supported levels is limited to them, and one that fills two more counts
         // as unchanged. A variance cannot fall that far.
@@ -296,13 +268,7 @@ impl Levels {
         }
         let (supported_fills, [_, outlier_fill]) = split_admitted(growth_fills, count);
         let outlier_fill = outlier_fill.max(0.0);
-        let first = (first_growth.fill - outlier_fill * first_growth.width) * self.growth_widths[0];
-        let supported = add_levels(
-            first,
-            &supported_fills[1..],
-            &self.growth_widths[1..],
-            outlier_fill,
-        );
+        let supported = add_levels(supported_fills, &self.growth_widths, outlier_fill);
         let all_magnitudes: [f64; SHIFT_LEVEL_COUNT] = std::array::from_fn(|index| match index {
             0 => shift_fills[0],
             _ => magnitudes[index - 1],
@@ -320,28 +286,36 @@ impl Levels {
                 let (supported_fills, [next_fill, second_fill]) = split_admitted(&fills, count);
                 // A wrong unit shifts a mean less than it raises the variance, so one more level suffices then.
                 let outlier_fill = next_fill.min(outlier_fill).max(second_fill);
-                // With a false outlier, one bank could otherwise shift the mean by a trimmed level twice.
-                let is_removed = trimmed.is_none() || outlier_fill >= MIN_LATER_SUPPORT;
-                let first_width = f64::from(is_removed) * first_shift.width * self.shift_widths[0];
-                add_levels(
-                    -0.0,
-                    &supported_fills[1..],
-                    &self.shift_widths[1..],
-                    outlier_fill,
-                ) - outlier_fill * first_width
+                add_levels(&supported_fills[1..], &self.shift_widths[1..], outlier_fill)
+                    - outlier_fill * self.shift_widths[0]
             });
-        let shift = first_shift.fill * self.shift_widths[0] + (rise - fall);
+        [
+            shift_fills[0] * self.shift_widths[0] + (rise - fall),
+            supported,
+        ]
+    }
 
-        let plain = add_levels(-0.0, growth_fills, &self.growth_widths, 0.0);
+    /// Returns `base` after the supported shift and growth, or after the growth of a rare feature.
+    pub fn apply_change(
+        &self,
+        base: Moments,
+        fills: &Fills,
+        [shift, supported]: [f64; 2],
+        rare_change: RareChange,
+    ) -> Moments {
+        let (unit, variance) = (get_variance_unit(base), f64::from(base.variance));
+        let growth_fills = &fills[SHIFT_LEVEL_COUNT..][..GROWTH_LEVEL_COUNT];
+        let [.., steep_share, steepest_share] = *fills;
+        let plain = add_levels(growth_fills, &self.growth_widths, 0.0);
         let is_rare = steep_share >= MIN_STEEP_SHARE;
         let is_absent = steepest_share >= MIN_STEEP_SHARE
             && steepest_share >= MIN_STEEPEST_SHARE * (1.0 - growth_fills[1].max(0.0));
         // A variance that drops at all banks has the steepest fall too. That must not admit a wrong unit.
         let is_plausible =
             variance <= INITIAL_VARIANCE || plain <= MAX_MINORITY_GROWTH || supported <= -DEEP_FALL;
-        let growth = if is_absent && is_plausible && support.admits_rare_rise {
+        let growth = if is_absent && is_plausible && rare_change == RareChange::Raise {
             supported.max(plain)
-        } else if is_rare {
+        } else if is_rare && rare_change != RareChange::None {
             supported.max(plain.min(0.0))
         } else {
             supported
@@ -353,6 +327,15 @@ impl Levels {
             ),
         }
     }
+}
+
+/// Returns the shift and the growth from the model's statistics to a bank's.
+pub(crate) fn measure_change([base, trained]: [Moments; 2]) -> [f64; 2] {
+    let unit = get_variance_unit(base);
+    [
+        (f64::from(trained.mean) - f64::from(base.mean)) / unit.sqrt() * SHIFT_PER_DEVIATION,
+        (f64::from(trained.variance) - f64::from(base.variance)) / unit,
+    ]
 }
 
 fn list_widths<const COUNT: usize>(bound: f64) -> [f64; COUNT] {
@@ -369,7 +352,7 @@ pub(crate) fn list_fills(mut change: f64, widths: &[f64]) -> impl Iterator<Item 
     widths.iter().map(move |&width| {
         let part = change.clamp(-width, width);
         change -= part;
-        part / width
+        if width > 0.0 { part / width } else { 0.0 }
     })
 }
 
@@ -395,10 +378,10 @@ fn split_admitted(fills: &[f64], count: usize) -> (&[f64], [f64; 2]) {
     (&fills[..count], [count, count + 1].map(get_fill))
 }
 
-/// Returns `start` plus the mean change without the banks whose fill of each level is `outlier_fill`.
-/// The `start` of -0 leaves the sign of a zero sum unchanged.
-fn add_levels(start: f64, fills: &[f64], widths: &[f64], outlier_fill: f64) -> f64 {
-    (fills.iter().zip(widths)).fold(start, |sum, (fill, width)| {
+/// Returns the mean change without the banks whose fill of each level is `outlier_fill`.
+fn add_levels(fills: &[f64], widths: &[f64], outlier_fill: f64) -> f64 {
+    // -0 leaves the sign of a zero sum unchanged.
+    (fills.iter().zip(widths)).fold(-0.0, |sum, (fill, width)| {
         sum + (fill - outlier_fill) * width
     })
 }

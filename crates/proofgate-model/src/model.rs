@@ -207,7 +207,7 @@ impl Model {
         })
     }
 
-    fn count_channels(&self, layer: &Normalization) -> usize {
+    pub(crate) fn count_channels(&self, layer: &Normalization) -> usize {
         let name = layer.list_names().next();
         name.map_or(0, |name| {
             self.get_entry(name).range.len() / size_of::<f32>()

@@ -32,6 +32,8 @@ pub struct InputEvidence {
     pub is_constant: bool,
     /// What version 3 sends instead.
     pub fall: Fall,
+    /// Whether the input is a hidden unit, whose change has no sparse part.
+    pub is_hidden: bool,
 }
 
 impl From<Vec<f32>> for ModelUpdate {
@@ -106,11 +108,17 @@ impl Model {
         }
         let groups = ranges_by_content.into_values();
         update.equal_ranges = groups.filter(|ranges| ranges.len() > 1).collect();
+        let mut hidden_flags = self.list_hidden_flags().into_iter();
         for layer in &self.layout.annotations.statistics {
             let (pairs, dtype) = self.compare_layer(layer, &matches)?;
             let evidence = (find_constant_inputs(&pairs, dtype).into_iter())
                 .zip(compare_falls(&pairs, dtype))
-                .map(|(is_constant, fall)| InputEvidence { is_constant, fall });
+                .zip(&mut hidden_flags)
+                .map(|((is_constant, fall), is_hidden)| InputEvidence {
+                    is_constant,
+                    fall,
+                    is_hidden,
+                });
             update.constant_inputs.extend(evidence);
             update.statistics.extend(pairs);
         }

@@ -5,7 +5,7 @@ use std::ops::{RangeBounds, RangeInclusive};
 use serde::{Deserialize, Serialize};
 
 use crate::anchors::ANCHORED_CODE_COUNT;
-use crate::first_level::create_sparse_segment;
+use crate::sparse_part::create_sparse_segment;
 use crate::{LevelPlan, Metric, ModelError, SettingsError, limits::MAX_DIMENSION};
 
 /// The largest integer coordinate bound.

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use rand::Rng;
 use zeroize::Zeroizing;
 
-use crate::anchors::{ANCHORED_CODE_COUNT, encode_votes};
-use crate::first_level::split_first_levels;
-use crate::levels::{CODE_COUNT, Levels};
+use crate::anchors::{ANCHORED_CODE_COUNT, list_votes};
+use crate::levels::{CODE_COUNT, Levels, measure_change};
 use crate::quantization::quantize_segment;
+use crate::sides::Sides;
+use crate::sparse_part::keep_excesses;
 use crate::statistics::CodeLayout;
 use crate::{
     ClipReport, LevelPlan, ModelError, ModelUpdate, Moments, QuantizedUpdate, SegmentPlan,
@@ -139,26 +140,60 @@ fn encode_levels(
     if !update.statistics.is_empty() {
         segment.check_length("statistics", code_count * update.statistics.len())?;
     }
-    let (levels, mut values) = (Levels::new(segment), vec![0; segment.dimension]);
-    let channels = values.chunks_exact_mut(code_count).zip(&update.statistics);
-    let (magnitudes, clip_flags): (Vec<_>, Vec<_>) = (channels.enumerate())
-        .map(|(index, (codes, &change))| {
-            let fall = update.get_evidence(index).fall;
-            encode_votes(&levels, &mut codes[CODE_COUNT..], change, fall);
-            levels.encode_channel(codes, change, fall)
-        })
-        .unzip();
-    if let Some(sparse_segment) = &sparse_segment {
-        let mut channels = Vec::from_iter(values.chunks_exact_mut(code_count));
-        let sparse_codes = Zeroizing::new(split_first_levels(sparse_segment, &mut channels));
-        values = [&Zeroizing::new(values)[..], &sparse_codes].concat();
-    }
+    let levels = Levels::new(segment);
+    let changes = update.statistics.iter().map(|&pair| measure_change(pair));
+    let is_clipped = !plan.is_initial && changes.clone().any(|it| levels.is_beyond_bound(it));
+    let magnitudes = changes.map(|[shift, growth]| shift.abs().max(growth.abs()));
+    let values = match sparse_segment {
+        Some(sparse_segment) => encode_sides(&Sides::new(levels), &sparse_segment, update),
+        None => {
+            let mut values = vec![0; segment.dimension];
+            let channels = values.chunks_exact_mut(CODE_COUNT).zip(&update.statistics);
+            for (index, (codes, &change)) in channels.enumerate() {
+                levels.encode_channel(codes, change, update.get_evidence(index).fall);
+            }
+            values
+        }
+    };
     Ok(EncodedStatistics {
         values,
         l2_norm: 0.0,
-        is_clipped: !plan.is_initial && clip_flags.contains(&true),
-        magnitudes: magnitudes.into(),
+        is_clipped,
+        magnitudes: Vec::from_iter(magnitudes).into(),
     })
+}
+
+/// Returns the codes of each channel's sides and votes, and then the sparse part.
+fn encode_sides(sides: &Sides, sparse_segment: &SegmentPlan, update: &ModelUpdate) -> Vec<i16> {
+    let unchanged = [Moments {
+        mean: 0.0,
+        variance: 1.0,
+    }; 2];
+    let channel_count = sparse_segment.dimension / 2;
+    let channels = (0..channel_count).map(|index| {
+        let pair = update.statistics.get(index).unwrap_or(&unchanged);
+        (*pair, update.get_evidence(index))
+    });
+    let mut values = vec![0; ANCHORED_CODE_COUNT * channel_count + sparse_segment.dimension];
+    let (codes, sparse_codes) = values.split_at_mut(ANCHORED_CODE_COUNT * channel_count);
+    let sparse_codes = sparse_codes.as_chunks_mut().0;
+    for (codes, (pair, evidence)) in sparse_codes.iter_mut().zip(channels.clone()) {
+        if !evidence.is_hidden {
+            *codes = sides.encode_sparse_candidates(measure_change(pair));
+        }
+    }
+    keep_excesses(sparse_segment, sparse_codes.as_flattened_mut());
+    let parts = codes
+        .chunks_exact_mut(ANCHORED_CODE_COUNT)
+        .zip(sparse_codes);
+    for ((codes, sparse_codes), (pair, evidence)) in parts.zip(channels) {
+        let fractions = (sides.list_fractions(measure_change(pair), *sparse_codes, evidence.fall))
+            .chain(list_votes(pair, evidence.fall).map(f64::from));
+        for (code, fraction) in codes.iter_mut().zip(fractions) {
+            *code = sides.encode_fraction(fraction);
+        }
+    }
+    values
 }
 
 fn encode_codes(

@@ -2,7 +2,8 @@
 
 use crate::anchors::{ANCHORED_CODE_COUNT, apply_anchored_levels};
 use crate::block_step::take_block_step;
-use crate::levels::{CODE_COUNT, Levels, Support};
+use crate::levels::{CODE_COUNT, Levels, RareChange, Support};
+use crate::sides::Sides;
 use crate::statistics::CodeLayout;
 use crate::step_source::{StepRule, get_range};
 use crate::{CompactStep, Model, ModelError, OptimizerState, TrainingPlan};
@@ -64,14 +65,14 @@ pub fn take_server_step(
             "the model's statistics",
             ANCHORED_CODE_COUNT * statistics.len(),
         )?;
-        let (levels, previous) = (Levels::new(&segment), state.get_anchors());
+        let (sides, previous) = (Sides::new(Levels::new(&segment)), state.get_anchors());
         let norms = (plan.report.as_ref()).map_or(Vec::new(), |report| {
             report.decode_norms(report_sum, bank_weights.participant_count)
         });
         anchors = apply_anchored_levels(
-            &levels,
+            &sides,
             &mut statistics,
-            &previous,
+            (&previous, &model.list_hidden_flags()),
             ([statistics_sum, sparse_sum], &norms),
             bank_weights,
         );
@@ -80,7 +81,9 @@ pub fn take_server_step(
         segment.check_length("the model's statistics", CODE_COUNT * statistics.len())?;
         let (levels, channel_sums) = (Levels::new(&segment), statistics_sum.chunks(CODE_COUNT));
         for (moments, sums) in statistics.iter_mut().zip(channel_sums) {
-            *moments = levels.apply_change(*moments, (sums, None), bank_weights, support);
+            let fills = std::array::from_fn(|index| levels.to_share(sums[index], bank_weights));
+            let change = levels.find_supported_change(&fills, support);
+            *moments = levels.apply_change(*moments, &fills, change, RareChange::Raise);
         }
     } else if let Some(segment) = &plan.statistics {
         let layout = CodeLayout::new(plan, segment, "the model's statistics", statistics.len())?;

@@ -23,7 +23,7 @@ pub struct RoleOptions {
     /// Do not train the tensors whose whole name matches (* and ? are wildcards); repeatable. Integer tensors are always excluded
     #[arg(long = "exclude", value_name = "PATTERN", requires = "model")]
     excluded_patterns: Vec<String>,
-    /// Declare the matching tensors shared, frozen, local, statistic, variance, variance:MEAN or tied:SOURCE; repeatable. An embedding table needs a role
+    /// Declare the matching tensors shared, frozen, local, statistic, variance, variance:MEAN, input, scaling:FACTOR or tied:SOURCE; repeatable. An embedding table needs a role
     #[arg(long = "role", value_name = "PATTERN=ROLE", requires = "model", value_parser = parse_role)]
     tensor_roles: Vec<(String, Declaration)>,
 }

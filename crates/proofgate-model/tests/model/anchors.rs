@@ -2,9 +2,7 @@
 
 use proofgate_model::{ModelUpdate, OptimizerState};
 
-use crate::levels::{
-    CHANGE_ROUND, CODE_COUNT, FULL, LAYERS, SHIFT_LEVEL_COUNT, find_deviation, train_rounds,
-};
+use crate::levels::{CHANGE_ROUND, CODE_COUNT, FULL, LAYERS, SIDES, find_deviation, train_rounds};
 use crate::statistics::{create_model, create_update, read_channels, train_layer};
 use crate::support::*;
 
@@ -79,7 +77,7 @@ fn repeated_changes_of_a_minority_end_at_the_limits() {
 fn false_votes_of_under_a_third_move_no_anchor() {
     for changed in [-FULL, FULL] {
         let forge_codes = |codes: &mut [i16]| {
-            codes[CODE_COUNT - 6..].copy_from_slice(&[FULL, FULL, changed, FULL, -FULL, FULL]);
+            codes[SIDES[3].end..].copy_from_slice(&[FULL, FULL, changed, FULL, -FULL, FULL]);
         };
         let get_channel =
             |[mean, variance]: [f64; 2]| [mean + 40.0 * variance.sqrt(), 30.0 * variance];
@@ -91,8 +89,11 @@ fn false_votes_of_under_a_third_move_no_anchor() {
 
 #[test]
 fn false_falls_of_a_minority_do_not_collapse_a_variance() {
-    let find_minimum = |settings| {
-        let forge_codes = |codes: &mut [i16]| codes[SHIFT_LEVEL_COUNT..][..30].fill(-FULL);
+    let find_minimum = |settings: &str| {
+        let forge_codes = |codes: &mut [i16]| match settings {
+            "" => codes[SIDES[3].clone()].fill(FULL),
+            _ => codes[18..48].fill(-FULL),
+        };
         let channels = attack_channel(settings, (0, 2), |channel| channel, forge_codes);
         channels.iter().map(|it| it[1]).fold(1.0, f64::min)
     };

@@ -1,6 +1,6 @@
 //! Running statistics under the default rules: honest banks get the plain mean, and one wrong bank little.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use proofgate_model::{
     Dtype, MAX_COORDINATE_BOUND, Model, OptimizerState, SumWeights, take_server_step,
@@ -11,11 +11,9 @@ use rand::RngExt;
 use crate::statistics::{Layer, create_model, create_update, read_channels, train_layer};
 use crate::support::*;
 
-pub const SHIFT_LEVEL_COUNT: usize = 18;
-const MAGNITUDE_OFFSET: usize = 54;
-pub const CODE_COUNT: usize = 96;
-const FALL_FLAG_OFFSET: usize = 74;
-const SUBLEVEL_OFFSET: usize = 80;
+pub const CODE_COUNT: usize = 117;
+/// The codes of the rise and the fall of a mean, and of those of a variance. Flags and votes follow.
+pub const SIDES: [Range<usize>; 4] = [0..27, 27..54, 54..99, 99..111];
 pub const FULL: i16 = MAX_COORDINATE_BOUND.cast_signed();
 const ROUND_COUNT: u64 = 30;
 pub const CHANGE_ROUND: u64 = 12;
@@ -506,23 +504,30 @@ fn hostile_bank_cannot_shift_every_mean_as_far_as_an_honest_bank_shifts_one() {
     }
 }
 
+/// Fills each of the four sides and the flags of every channel of `values`, or empties it, by the bits of `mask`.
+pub fn forge_channels(values: &mut [i16], channel_count: usize, mask: usize) {
+    for codes in values[1..].chunks_mut(CODE_COUNT).take(channel_count) {
+        let parts = SIDES
+            .into_iter()
+            .chain(std::iter::once(SIDES[3].end..CODE_COUNT));
+        for (bit, range) in parts.enumerate() {
+            codes[range].fill(if mask >> bit & 1 == 1 { FULL } else { -FULL });
+        }
+    }
+}
+
 /// The limit and the roster are those of `a_bank_that_forges_a_decay_in_each_round_moves_a_variance_little`.
 #[test]
 fn forged_codes_of_one_bank_in_32_move_a_variance_little() {
-    for signs in 0..32 {
-        let [first, later, flags, sublevels, sparse] =
-            std::array::from_fn(|bit| if signs >> bit & 1 == 0 { FULL } else { -FULL });
+    for mask in 0..64 {
         let mut training = Training::new("", create_model(&[[0.0, 1.0]; 4]));
         for _ in 0..ROUND_COUNT {
             let update = train_layer(&training.model, &[[0.0, 1.0]; 4], LAYERS[0]);
             let mut updates = vec![training.encode(&update); 32];
-            let codes = &mut updates[0][1..];
-            codes[..MAGNITUDE_OFFSET].fill(later);
-            codes[SHIFT_LEVEL_COUNT] = first;
-            codes[MAGNITUDE_OFFSET..SUBLEVEL_OFFSET].fill(flags);
-            codes[SUBLEVEL_OFFSET..CODE_COUNT].fill(sublevels);
+            forge_channels(&mut updates[0], 4, mask);
             let segment = training.resolve_plan().list_segments().nth(2).unwrap();
-            codes[4 * CODE_COUNT + 1] = segment.squared_norm_bound.isqrt() as i16 * sparse.signum();
+            let sign = if mask < 32 { 1 } else { -1 };
+            updates[0][4 * CODE_COUNT + 2] = segment.squared_norm_bound.isqrt() as i16 * sign;
             training.publish_round(&updates);
             assert_near(read_channels(&training.model)[0][1], 1.0, 0.1);
         }
@@ -531,20 +536,7 @@ fn forged_codes_of_one_bank_in_32_move_a_variance_little() {
 
 #[test]
 fn forged_levels_of_one_bank_in_twenty_move_the_statistics_little() {
-    let get_code = |[first, others]: [i16; 2], level| {
-        if [0, SHIFT_LEVEL_COUNT].contains(&level) {
-            first
-        } else {
-            others
-        }
-    };
-    for pattern in [
-        [FULL, 0],
-        [FULL, FULL],
-        [FULL, -FULL],
-        [-FULL, FULL],
-        [-FULL, -FULL],
-    ] {
+    for mask in [0, 0b10101, 0b11010, 0b00110, 0b01001, 0b11111] {
         for layer in &LAYERS[..2] {
             let mut training = Training::new("", create_model(&[[0.0, 1.0]; 8]));
             let mut rng = create_rng(3);
@@ -553,9 +545,7 @@ fn forged_levels_of_one_bank_in_twenty_move_the_statistics_little() {
                     let features = [(); 8].map(|()| [0.0, rng.random_range(0.9..1.1)]);
                     training.encode(&train_layer(&training.model, &features, *layer))
                 }));
-                for (index, code) in updates[0][1..=8 * CODE_COUNT].iter_mut().enumerate() {
-                    *code = get_code(pattern, index % CODE_COUNT);
-                }
+                forge_channels(&mut updates[0], 8, mask);
                 training.publish_round(&updates);
                 for [mean, variance] in read_channels(&training.model) {
                     assert_near(mean, 0.0, 0.1);
@@ -564,6 +554,62 @@ fn forged_levels_of_one_bank_in_twenty_move_the_statistics_little() {
             }
         }
     }
+}
+
+/// A model's first round changes every statistic far, which gave one bank the most room.
+#[test]
+fn forged_codes_of_one_bank_in_twenty_move_a_far_change_little() {
+    let channels = [[0.0, 0.1], [40.0, 90.0], [1.7e5, 1.7e10], [0.0, 0.001]];
+    for mask in 0..32 {
+        let mut training = Training::new("", create_model(&[[0.0, 1.0]; 4]));
+        let mut updates = vec![training.encode(&create_update(&training.model, &channels)); 20];
+        forge_channels(&mut updates[0], 4, mask);
+        training.publish_round(&updates);
+        let published = read_channels(&training.model);
+        assert!(published[0][1] > 0.09, "{mask:b}: {published:?}");
+        for index in [1, 2] {
+            assert_near(published[index][0] / channels[index][0], 1.0, 0.2);
+            assert_near(published[index][1] / channels[index][1], 1.0, 0.2);
+        }
+    }
+}
+
+/// The expected values follow from the formulas in `docs/models.md`, with the bound 3.
+#[test]
+fn server_step_of_a_large_round_matches_its_specification() {
+    // Per channel: a side, the numbers of 20 banks that fill its first levels, its sublevels and
+    // its flags, and the expected mean and variance.
+    type Channel = (usize, [i16; 4], [i16; 4], [i16; 5], [f64; 2]);
+    let channels: [Channel; 7] = [
+        (0, [2; 4], [2; 4], [2; 5], [0.0, 4.0]),
+        (
+            0,
+            [1; 4],
+            [16, 1, 1, 1],
+            [16, 3, 1, 1, 1],
+            [0.04453125, 4.0],
+        ),
+        (1, [3, 1, 1, 1], [3; 4], [3; 5], [-0.9, 4.0]),
+        (1, [4, 4, 1, 1], [4; 4], [4; 5], [-4.2, 4.0]),
+        (0, [20, 10, 1, 1], [20; 4], [20; 5], [7.5, 4.0]),
+        (2, [1; 4], [16, 1, 1, 1], [16, 1, 1, 1, 1], [0.0, 4.178125]),
+        (3, [10, 0, 0, 0], [10; 4], [10, 10, 10, 10, 0], [0.0, 2.0]),
+    ];
+    let mut training = Training::new("", create_model(&[[0.0, 4.0]; 7]));
+    let mut updates = vec![training.encode(&vec![0.0].into()); 20];
+    for (bank, values) in (0..).zip(&mut updates) {
+        let get_code = |count: i16| if bank < count { FULL } else { -FULL };
+        for (codes, channel) in values[1..].chunks_mut(CODE_COUNT).zip(channels) {
+            let side = &mut codes[SIDES[channel.0].clone()];
+            let start = side.len() - 9;
+            side[..4].copy_from_slice(&channel.1.map(get_code));
+            side[start..][..4].copy_from_slice(&channel.2.map(get_code));
+            side[start + 4..].copy_from_slice(&channel.3.map(get_code));
+        }
+    }
+    training.publish_round(&updates);
+    let expected = create_model(&channels.map(|channel| channel.4));
+    assert_eq!(read_channels(&training.model), read_channels(&expected));
 }
 
 #[test]
@@ -579,6 +625,9 @@ fn first_round_counts_no_bank_with_raw_features_as_clipped() {
 /// The expected values follow from the formulas in `docs/models.md`, with the bound 3.
 #[test]
 fn server_step_matches_its_specification() {
+    const SHIFT_LEVEL_COUNT: usize = 18;
+    const MAGNITUDE_OFFSET: usize = 54;
+    const FALL_FLAG_OFFSET: usize = 74;
     // Per channel: the variance, the number of 10 banks that fill the first levels of the shift
     // and of the growth, the numbers with each flag, and the expected mean and variance.
     type Channel = (f64, [i16; 4], [i16; 4], [i16; 2], [f64; 2]);
@@ -593,11 +642,11 @@ fn server_step_matches_its_specification() {
         (4.0, [0; 4], [-10, 0, 0, 0], [0, 0], [0.0, 4.0 / 256.0]),
     ];
     let model = create_model(&channels.map(|channel| [0.0, channel.0]));
-    let mut training = Training::new("", model);
+    let mut training = Training::new("version = 3", model);
     let mut updates = vec![training.encode(&vec![0.0].into()); 10];
     for (bank, values) in (0..).zip(&mut updates) {
         let get_code = |count: i16| FULL * count.signum() * i16::from(bank < count.abs());
-        for (codes, channel) in values[1..].chunks_mut(CODE_COUNT).zip(channels) {
+        for (codes, channel) in values[1..].chunks_mut(76).zip(channels) {
             codes[..4].copy_from_slice(&channel.1.map(get_code));
             codes[SHIFT_LEVEL_COUNT..][..4].copy_from_slice(&channel.2.map(get_code));
             let magnitudes = channel.1.map(|count| get_code(count).abs());
@@ -608,6 +657,26 @@ fn server_step_matches_its_specification() {
     training.publish_round(&updates);
     let expected = create_model(&channels.map(|channel| channel.4));
     assert_eq!(read_channels(&training.model), read_channels(&expected));
+}
+
+#[test]
+fn small_round_has_the_result_of_version_3() {
+    let mut rng = create_rng(4);
+    for _ in 0..100 {
+        let banks = [(); 10].map(|()| {
+            [
+                rng.random_range(-20.0..20.0),
+                rng.random_range(-3.0..4.0_f64).exp(),
+            ]
+        });
+        let [old, new] = ["version = 3", ""].map(|settings| {
+            let mut training = Training::new(settings, create_model(&[[0.0, 1.0]]));
+            training.run_round(&banks.map(|channel| create_update(&training.model, &[channel])));
+            read_channels(&training.model)[0]
+        });
+        assert_near(new[0], old[0], 0.01);
+        assert_near(new[1], old[1], 0.01);
+    }
 }
 
 #[test]
@@ -630,12 +699,13 @@ proptest! {
     #[test]
     fn any_proven_levels_give_a_valid_model(
         rounds in prop::collection::vec(prop::collection::vec(-FULL..=FULL, CODE_COUNT), 1..12),
+        bank_count in prop::sample::select(vec![1, 12]),
     ) {
         let mut training = Training::new("", create_model(&[[0.0, 1.0]]));
         for codes in rounds {
             let mut values = training.encode(&vec![0.0].into());
             values[1..=CODE_COUNT].copy_from_slice(&codes);
-            training.publish_round(&[values]);
+            training.publish_round(&vec![values; bank_count]);
         }
     }
 }

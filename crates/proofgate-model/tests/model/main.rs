@@ -6,6 +6,7 @@ mod coarse_steps;
 mod compact_step;
 mod declarations;
 mod encoding;
+mod hidden_layers;
 mod large_rosters;
 mod levels;
 mod quantization;

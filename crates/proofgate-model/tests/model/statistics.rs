@@ -357,20 +357,20 @@ fn forged_codes_cannot_collapse_a_variance() {
             training.run_round(&[vec![0.1].into()]);
         }
         let mut updates = vec![training.encode(&vec![0.0].into()); bank_count];
-        // The first code of the growth follows the weight and the codes of the shift.
-        let growth_index = if settings.is_empty() { 19 } else { 2 };
         for values in &mut updates[..forged_count] {
-            values[growth_index] = -32767;
             if settings.is_empty() {
-                // The sublevels of that growth with their flags, and its sparse part at the L2 bound.
-                values[89..97].copy_from_slice(&[-32767, 32767].repeat(4));
+                // The whole fall of each variance, and a sparse part at the L2 bound.
+                crate::levels::forge_channels(values, 4, 0b01000);
                 values[2 + 4 * crate::levels::CODE_COUNT] = -32767 / 3;
+            } else {
+                // The growth follows the weight and the shift.
+                values[2] = -32767;
             }
         }
         training.publish_round(&updates);
         let variance = read_channels(&training.model)[0][1];
         assert!(
-            (min_variance..1.0).contains(&variance),
+            (min_variance..=1.0).contains(&variance) && (variance < 1.0 || settings.is_empty()),
             "{variance} with {settings:?}"
         );
     }
@@ -453,7 +453,7 @@ fn invalid_statistics_are_refused() {
             ]],
             "the mean NaN",
         ),
-        (vec![[base; 2]; 2], "statistics has 192 coordinates"),
+        (vec![[base; 2]; 2], "statistics has 234 coordinates"),
     ] {
         let update = ModelUpdate {
             statistics,
