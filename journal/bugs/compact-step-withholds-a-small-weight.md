@@ -8,7 +8,7 @@
 - **Rejected,** on paper. The service cannot know how much a weight matters. Exact values for each weight whose remainder is large against it would cover most of a zero-initialized tensor, and one such value per block can go to the wrong weight. A higher size threshold leaves wider models wrong.
 - **Test.** `step_publishes_a_coefficient_far_below_its_neighbors`, which was a `known_issue` test that had to fail. `the_model_is_the_exact_sum_once_the_block_code_is_off` covers the switch on a cluster.
 - **Cost.** Banks hold the optimizer state.
-- **No way back.** `operator configure` could still select the block code until the next `resume`. It now refuses (`the_block_code_cannot_be_selected`). So only a cluster that had the code before its upgrade, and skips the documented pause and `resume`, keeps it.
+- **No way back.** `operator configure` could still select the block code until the next `resume`. It now refuses (`the_block_code_cannot_be_selected`). A cluster that skips the documented pause and `resume` [leaves it too](#switching-without-an-order).
 
 ## Attempts within the block code
 
@@ -33,6 +33,16 @@ None was built.
 
 ## Switching without an order
 
-Not built. A plan is a function of the ordered settings, which the replay, each signer and each audit recompute, so a change of that function alters stored rounds. It would take a new log command that records the first
-round of the new code, a field in the snapshot, and a rule that lets signers and audits accept both plans of version 3, with `has_block_step` no longer following from the version.
-A leader cannot hold such a round back either: no command opens a round. Every replica derives it while it applies the previous certificate, and must do so as the release that wrote the log did.
+A plan is a function of the ordered settings, which the replay, each signer and each audit recompute, so it cannot change without an order. The step can: the certificate says whether there is a compact one.
+
+**Fix:** signers take the exact step for a plan with the block code, and an audit follows the certificate. Banks download the model after such a round anyway, so the code saved them nothing.
+
+A signer signs one result per round, so a round that release 0.4 may have signed must keep the code. That release logs no checked fold. So the exact step applies once a retained earlier round has one, which every replica reads from its state.
+The first round that this release publishes is thus the last in the block code, and the next applies its remainder in full.
+
+**Rejected,** on paper:
+
+- The round's own checked fold as the sign. A round that 0.4 has sealed gets one later, so its signers could disagree.
+- Banks that refuse such a round. That stops all training until an operator acts.
+
+**Test:** `the_block_code_ends_after_one_round_without_an_order`. `a_cluster_of_version_4_completes_its_interrupted_round` still publishes the hash of release 0.4.

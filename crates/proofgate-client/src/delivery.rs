@@ -392,10 +392,15 @@ pub(crate) fn derive_state(
     publication: &Publication,
     expected: ModelState,
 ) -> Result<(Model, OptimizerState), DerivationError> {
+    // The signers replace the block code, unless release 0.4 may have begun the round.
+    let plan = match publication.compact_step {
+        Some(_) => announcement.plan.clone(),
+        None => announcement.plan.without_block_step(),
+    };
     let next = take_server_step(
         model,
         state,
-        &announcement.plan,
+        &plan,
         aggregate.get_values(),
         announcement
             .derive_sum_weights(aggregate.get_total_weight(), publication.participant_count),

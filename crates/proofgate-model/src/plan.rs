@@ -118,6 +118,14 @@ impl TrainingPlan {
         self.step_bits.is_some() && self.version.is_none()
     }
 
+    /// Returns this plan with the exact step in place of the block code.
+    pub fn without_block_step(&self) -> Self {
+        Self {
+            step_bits: self.step_bits.filter(|_| !self.has_block_step()),
+            ..self.clone()
+        }
+    }
+
     /// Returns the metrics that banks may report.
     pub fn list_metrics(&self) -> &[Metric] {
         self.report.as_ref().map_or(&[], |report| &report.metrics)

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use proofgate_model::TrainingPlan;
 use serde::{Deserialize, Serialize};
 
-use super::{Fold, Round};
+use super::{ClusterState, Fold, Round};
 use crate::{BlobRef, Digest, Endorsed, Statement, SubmissionId};
 
 /// A coordinator's statement that it has synced the sum of a sequence of submissions. It has derived their weights
@@ -32,6 +33,20 @@ impl CheckedFold {
             bytes.extend(id.digest.0);
         }
         Digest::compute(&bytes)
+    }
+}
+
+impl ClusterState {
+    /// Returns the plan of the server step of the current `round`.
+    ///
+    /// The block code can withhold a small weight, so it remains only for a round whose result a coordinator may
+    /// have signed under release 0.4. That release checked no fold, so it has seen no round after a checked one.
+    pub fn derive_step_plan(&self, round: &Round) -> TrainingPlan {
+        let plan = &round.announcement.statement.plan;
+        match self.archive.iter().any(|it| it.checked_fold.is_some()) {
+            true => plan.without_block_step(),
+            false => plan.clone(),
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use proofgate_model::{Model, OptimizerState};
 
 use crate::support::{
     STEP,
-    cluster::{TestCluster, create_large_model_settings},
+    cluster::{TestCluster, create_large_model_settings, create_settings},
 };
 
 /// The model is too large to be inline, and so is its step.
@@ -86,5 +86,42 @@ async fn the_model_is_the_exact_sum_once_the_block_code_is_off() {
         assert!(report.contains("follows from the aggregate"), "{report}");
         shell.write_file("expected.safetensors", ended.model.as_bytes());
         shell.run_script("cmp model.safetensors expected.safetensors");
+    }
+}
+
+/// The settings are those of a cluster that was upgraded without `operator resume`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_block_code_ends_after_one_round_without_an_order() {
+    let cluster = TestCluster::create(0, 2, create_settings())
+        .start_nodes()
+        .await;
+    let (initial, state) = (
+        Model::from_flat(&[0.0; 2]).unwrap(),
+        OptimizerState::default(),
+    );
+    cluster.operator.load_model(&initial, &state).await.unwrap();
+    let settings = Operation::Configure(RoundSettings {
+        training: create_step_settings(3, Some(2)).training,
+        ..create_settings()
+    });
+    cluster.operator.operate(settings).await.unwrap();
+    let bank = cluster.open_bank(BankId(1)).unwrap();
+    for (number, expected) in [(1, [8.0, 0.0]), (2, [16.0, 2.0])] {
+        cluster.hold_clock();
+        let resume = || async {
+            Ok(Operation::Resume {
+                round_limit: Some(1),
+            })
+        };
+        cluster.operator.operate_on_head(resume).await.unwrap();
+        let round = bank.await_next_round().await.unwrap();
+        bank.submit(&round, vec![8_i16, 1]).await.unwrap();
+        let ended = cluster.end_round(&bank, &round).await;
+        assert_eq!(ended.model.to_flat(), expected.map(|sum| sum * STEP));
+        let report = cluster.get_bank_shell(2).run_script(&format!(
+            "proofgate audit fetch --round {number} --output round.audit
+            proofgate audit verify round.audit --consortium ../../consortium.toml"
+        ));
+        assert!(report.contains("follows from the aggregate"), "{report}");
     }
 }

@@ -9,7 +9,8 @@ use proofgate_core::{
     signer::{Audit, ReleaseKey, SealedSums},
 };
 use proofgate_model::{
-    Evaluation, Model, OptimizerState, RoundReport, StepResult, TrainingSettings, take_server_step,
+    Evaluation, Model, OptimizerState, RoundReport, StepResult, TrainingPlan, TrainingSettings,
+    take_server_step,
 };
 use proofgate_proof::{Aggregate, MaskSum, MaskedSum, Parameters};
 use proofgate_transport::Status;
@@ -37,6 +38,7 @@ impl From<Status> for Failure {
 pub(super) struct ResultInputs {
     pub announcement: Arc<Endorsed<Announcement>>,
     pub settings: TrainingSettings,
+    pub step_plan: TrainingPlan,
     pub model_round: u64,
     pub parameters: Parameters,
     pub participant_count: u32,
@@ -79,13 +81,12 @@ impl AuditedResult {
 
 fn apply_and_evaluate(
     announcement: &Announcement,
-    settings: &TrainingSettings,
+    (settings, plan): (&TrainingSettings, &TrainingPlan),
     model_round: u64,
     (model, optimizer_state): (Model, OptimizerState),
     aggregate: &Aggregate,
     participant_count: u32,
 ) -> anyhow::Result<(StepResult, Evaluation)> {
-    let plan = &announcement.plan;
     let values = aggregate.get_values();
     let weights = announcement.derive_sum_weights(aggregate.get_total_weight(), participant_count);
     let next = take_server_step(&model, &optimizer_state, plan, values, weights)
@@ -107,6 +108,7 @@ pub(super) async fn compute_result(
     let ResultInputs {
         announcement,
         settings,
+        step_plan,
         model_round,
         parameters,
         participant_count,
@@ -131,7 +133,7 @@ pub(super) async fn compute_result(
         let aggregate = summed.get_aggregate();
         apply_and_evaluate(
             &endorsed.statement,
-            &settings,
+            (&settings, &step_plan),
             model_round,
             base?,
             aggregate,

@@ -11,7 +11,7 @@ use proofgate_core::{
     state::{ClusterState, Command, Round, RoundCommand, derive_model_round},
     timeouts::{POLL_TIMEOUT, RELEASE_TIMEOUT, SUM_WINDOW_BYTES},
 };
-use proofgate_model::{Model, OptimizerState, TrainingSettings};
+use proofgate_model::{Model, OptimizerState, TrainingPlan, TrainingSettings};
 use proofgate_proof::{MaskedSum, Parameters};
 use proofgate_proto::{MIB, get_endpoint};
 use proofgate_transport::{Endpoint, Rpc, Status};
@@ -133,6 +133,7 @@ pub(super) struct TaskRunner<'a> {
     pub committee: Arc<Committee>,
     announcement: Arc<Endorsed<Announcement>>,
     settings: TrainingSettings,
+    step_plan: TrainingPlan,
     model_round: u64,
     parameters: Parameters,
 }
@@ -144,6 +145,7 @@ impl<'a> TaskRunner<'a> {
             committee: round.committee.clone(),
             announcement: round.announcement.clone(),
             settings: round.settings.training.clone(),
+            step_plan: state.derive_step_plan(round),
             model_round: derive_model_round(
                 state.operator_chain.get_orders(),
                 &state.certificates,
@@ -213,6 +215,7 @@ impl<'a> TaskRunner<'a> {
                     base: take_output!(outputs, Task::LoadBase, Output::Base(base) => base),
                     announcement: self.announcement.clone(),
                     settings: self.settings.clone(),
+                    step_plan: self.step_plan.clone(),
                     model_round: self.model_round,
                     parameters: self.parameters,
                     participant_count: statement.head.participant_count,
