@@ -12,6 +12,9 @@ A Flower client hides its module, so four changed values that need the last bits
 
 With fewer such values, the submission is refused until the caller passes `training_dtype` (`test_three_values_that_fit_16_bits_need_their_dtype`). For a Flower client any changed fraction suffices for that. `submit` still takes constants such as 0.5 as they are, since programs do assign them.
 
+One dtype was chosen for the whole list, so an untrained one with layers of both gave an update of about 5e-4. Now an array with more evidence for the other dtype gets that one, if any such array has four values of evidence
+(`test_a_list_may_mix_layers_of_both_16_bit_dtypes`). Deciding each array alone was rejected on paper: one float16 value in eight also fits bfloat16, so a trained scalar would lose its update.
+
 **Limits:** Up to three widened values that all end in two zero bits pass `submit` as constants, unless `load_into` has loaded them. A list that can be read either way is refused, as the guide says.
 
 **Test:** `test_an_adapter_is_loaded_onto_the_own_base` in `python/tests/test_equivalence.py`. Also `test_a_module_that_changes_every_16_bit_value_submits_no_rounding_error`, `test_a_16_bit_flower_client_that_changes_every_value_is_recognized` and `test_a_list_with_a_layer_normalization_without_an_offset_is_accepted`.

@@ -38,4 +38,19 @@ A bank that calls `merge_adapter` and `unmerge_adapter` between the two conversi
 
 A model tester loaded each model into a module whose adapter was still merged. It ignored the new adapter, and `unmerge_adapter` then subtracted the wrong one. `load_into` now refuses that (`test_a_module_with_a_merged_adapter_is_refused`).
 
-**Open:** a process that starts from a checkpoint of its whole module takes the drifted statistics for those of the base; outputs differed by up to 0.71. The model has nothing of the base, so that module looks like one with another base. The same holds for another `lora_alpha`.
+A process that started from a checkpoint of its whole module took the drifted statistics for those of the base; outputs differed by up to 0.71.
+
+**Fix:** the first load also saves the record in the bank's state directory, under the digest of the sample. A later process continues from it by the same rules, so it resets the statistics of the same base, and asks for `is_new_base` if the parameters differ too.
+
+**Rejected,** on paper: the record as an entry of `state_dict()`, which a strict load into a new module refuses. And a hook that saves the original values in place of the trained ones, which would change every checkpoint without a sign.
+
+Another `lora_alpha` was not noticed either. **Fix:** a model that is written from a module records each adapter's scaling, the role `scaling:FACTOR` declares it for a dict or a file, and `load_into` refuses another.
+
+**Cost:** a bank that changes to another base with the same shapes passes `is_new_base=True` once.
+
+**Tests:** `test_a_checkpoint_of_the_whole_module_gets_the_original_statistics`, `test_a_restart_with_other_parameters_and_statistics_needs_a_decision` and `test_another_lora_alpha_is_refused`.
+
+## What remains
+
+- In a new state directory, a drifted checkpoint is the same input as a base that was trained with those statistics. The model has nothing of the base, and banks may bring their own.
+- An adapter's tensors are the same bytes for every `lora_alpha`, so no check can find an undeclared one. Demanding the role would refuse every operator's program of release 0.4 that writes an adapter. A Flower client shows no module, so its scaling is as unknown as its activations.

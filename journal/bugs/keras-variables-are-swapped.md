@@ -36,7 +36,7 @@ Unnamed like layers in a list have no such identity, so `write_initial_model` de
 
 **Rejected:** demanding names for all like layers, which refuses every subclassed model with two `Dense(64)`. And reordering instead of refusing: a list from `get_weights()` would still have the other order.
 
-**Limits:** a model file of release 0.4 has no labels, so only its names are checked. Two unnamed branches of a Functional model with the same inputs and activation are known by their position in the graph alone.
+**Limits:** a model file of release 0.4 has no labels, so only its names are checked.
 
 **Cost:** under `tf_keras` 2.22, `load_into` of a layer with 1,600 named sublayers took 1.2 to 1.4 s in three runs.
 
@@ -51,11 +51,24 @@ A client exchanges bare lists, which have no labels, so it could still swap two 
 
 **Fix:** if the model has labels, `run_client` wraps `Layer.set_weights`, which does nothing new outside that client's training. It compares the labels of the Keras model that got the list, before the submission.
 
-**Rejected:** searching the client's attributes or the garbage collector for a Keras model. A `ClientApp` builds its model inside a function, and may have dropped it.
+That missed a client that assigns the variables one by one or on another thread, or imports Keras only inside its training. **Fix:** if no `set_weights` was seen, `run_client` checks every Keras model of the process whose weights equal the reply.
+A `ClientApp` builds its model inside a function and may drop it, so the models that the training creates are held until then.
 
-**What remains:** a client that assigns the variables one by one or on another thread, and the first round of one that imports Keras only inside its training. The package then sees a list of arrays alone, which is the same for both orders.
+**Test:** the second half of `test_like_layers_match_by_their_attribute_or_their_inputs`, and `test_a_flower_client_is_checked_however_it_fills_its_model`.
+
+## Branches with equal inputs and activations
+
+Two such layers had one label, although a later `Activation` or a constant factor made them differ.
+
+**Fix:** a label that a sibling shares gets a digest of the graph before and after the layer: the classes, scalar settings and constant operands, without names or the order of operands. If two digests are equal, the branches compute the same function of their weights.
+Swapping them is then a symmetry of a sum, and changes nothing in a concatenation, whose order is that of the weights. Labels are also compared without their digests, since a bank's own dropout changes all of those.
+
+**Test:** the branches of `test_swapped_stacks_and_operands_are_refused`.
+
+## What remains
+
+The package sees a list of arrays alone, which is the same for both orders, if a client trains in another process. So it does if a client avoids `set_weights` and changes the arrays after reading them, or drops a model that it has built on another thread.
+And whether two layers with their own Python code compute the same function is undecidable. Names solve all of these for a program that passes its model.
 
 A file of release 0.4 has the same bytes for both orders of two unnamed layers with equal initial values, and otherwise differs only in random values. So no check at a bank can find the operator's order. Refusing every such file would stop
 all stored models with two `Dense(64)`, of which nearly all banks share one program.
-
-**Test:** the second half of `test_like_layers_match_by_their_attribute_or_their_inputs`.

@@ -8,7 +8,11 @@
 
 **Fix:** `load_into` records the model's hash for each trained PyTorch parameter, its storage, each Keras variable and each array of a dict; so does reading an array of the model. `submit` refuses a tensor whose last load was of another model. Copies have no such link, so they are refused if the bank has read other models, and the process has never read this one. After round 1, a module is also refused if the process has read no model at all, as after a restart from a checkpoint.
 
-**Open:** a plain dict passes in a process that has read no model. `6ac300f9` refused it, which was undone: it broke programs of release 0.4 that get the model in another process, or compute their arrays without it.
+**A plain dict in a process that has read no model** gets one warning, and passes. `6ac300f9` refused it, which was undone: it broke a shared test case, and programs of release 0.4 that get the model in another process, or compute their arrays without it.
+
+No refusal can keep those programs. Take two banks whose submitting machines have the same history: the same state directory, calls and bytes. At both, another machine downloads every model, and hands arrays to the first. One has trained them from the round's
+model, which 0.4 documents, and the other from an earlier one. Their arrays can be equal, as [below](#what-no-rule-can-refuse). Neither the package nor the service sees a difference, so refusing the second refuses the first.
+That includes a record of reads in the state directory, which was rejected on paper: it refuses the first bank as soon as its submitting machine has read any one model.
 
 **Failed attempt:** a record per module, with the last load found by shared memory. A load through a temporary wrapper was forgotten with the wrapper, so a right module was refused. The search also took time for each module of the process.
 
@@ -16,7 +20,9 @@
 
 **Cost:** a module or an array that has once had a model's values, and is later filled in another way, is refused until it gets `load_into` again.
 
-**What no rule can refuse:** new arrays that were computed from an earlier model, in a process that has also read the round's. Take two programs that read the models `a` and then `b`. One submits `a + d`, and the other `b + e`, where its training gave `e = a - b + d`.
+## What no rule can refuse
+
+New arrays can have been computed from an earlier model, in a process that has also read the round's. Take two programs that read the models `a` and then `b`. One submits `a + d`, and the other `b + e`, where its training gave `e = a - b + d`.
 The package sees the same calls and the same bytes, and the second is right. An update like `e`, which reverses the last step, is what a bank sends whose data that step has harmed. Only a mark that travels through the arithmetic could separate them, and
 none survives `torch.from_numpy`, JAX or a file. This is [the missing proof of training](open-no-proof-of-training.md), seen from the bank.
 

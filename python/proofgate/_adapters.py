@@ -1,9 +1,13 @@
 """PEFT models, whose tensor names contain the name of their adapter."""
 
-from collections.abc import Iterable
+import math
+from collections.abc import Container, Iterable
 from typing import Any
 
 from proofgate._storage import list_ancestors
+from proofgate.errors import InvalidTensorError
+
+SCALING_PREFIX = "scaling:"
 
 
 def find_peft_model(module: Any) -> Any:
@@ -36,3 +40,27 @@ def find_adapter_aliases(module: Any, names: Iterable[str]) -> dict[str, str | N
             alias = paths[path]
             aliases[name] = alias and alias + name.removeprefix(path)
     return aliases
+
+
+def label_scalings(module: Any, names: Container[str]) -> dict[str, str]:
+    """Map each tensor of an adapter to the factor on its output, which `lora_alpha` sets."""
+    return {
+        name: f"{SCALING_PREFIX}{factor}"
+        for path, layer in module.named_modules(remove_duplicate=False)
+        if isinstance(getattr(layer, "scaling", None), dict)
+        for adapter, factor in layer.scaling.items()
+        if isinstance(factor, int | float)
+        for attribute in getattr(layer, "adapter_layer_names", ())
+        for suffix in ("", ".weight")
+        if (name := f"{path}.{attribute}.{adapter}{suffix}") in names
+    }
+
+
+def check_scaling(name: str, local_label: str, label: str) -> None:
+    if local_label.startswith(SCALING_PREFIX) and label.startswith(SCALING_PREFIX):
+        factor, expected = (float(it.removeprefix(SCALING_PREFIX)) for it in (local_label, label))
+        if not math.isclose(factor, expected, rel_tol=1e-3):
+            raise InvalidTensorError(
+                f'the adapter of tensor "{name}" has the scaling {factor}, expected {expected};'
+                " create it with the lora_alpha and use_rslora of the initial model"
+            )

@@ -1,11 +1,16 @@
 """Resets the running statistics of a PEFT base that the model lacks.
 
 The published model is the common base plus the adapter. Training changes the statistics of that
-base although its parameters are frozen, and no round publishes the change.
+base although its parameters are frozen, and no round publishes the change. The original
+values are also saved, since a process can restart from a checkpoint that has the changed ones.
 """
 
+import hashlib
 import logging
+import os
+import threading
 from collections.abc import Collection
+from pathlib import Path
 from typing import Any
 
 from proofgate._names import format_names
@@ -26,6 +31,7 @@ def reset_base_statistics(
     base_names: Collection[str],
     keep_statistics: bool,
     is_new_base: bool | None,
+    directory: Path | None,
 ) -> None:
     """Give the buffers in `base_names` the values that they had at the first load of their base.
 
@@ -39,10 +45,16 @@ def reset_base_statistics(
         if id(buffer) in names and buffer.is_floating_point()
         if not (is_meta_tensor(buffer) or is_sharded(buffer))
     }
-    sample = _sample_parameters(source, base_names) if buffers else ""
+    if not buffers:
+        return
+    sample, tensors = _sample_parameters(source, base_names), [it[2] for it in buffers.values()]
+    own_samples = {records[key][0] for records, key, _ in buffers.values() if key in records}
+    directory = directory and directory / _digest_text(repr([list(it.shape) for it in tensors]))
+    saved = _read_record(directory, sample, tensors) if directory and not own_samples else None
     originals, changed_names, unclear_names = {}, [], []
-    for name, (records, key, buffer) in buffers.items():
-        previous_sample, values = records.get(key, (sample, None))
+    for index, (name, (records, key, buffer)) in enumerate(buffers.items()):
+        default = (saved[0], saved[1][index]) if saved else (sample, None)
+        previous_sample, values = records.get(key, default)
         if values is None or is_new_base or values.shape != buffer.shape:
             previous_sample, values = sample, buffer.detach().to("cpu", copy=True)
         is_changed = not _is_rounded_copy(buffer, values)
@@ -62,6 +74,9 @@ def reset_base_statistics(
         # Writing equal values would copy the pages of a mapped checkpoint.
         if not (keep_statistics or buffer.equal(values := originals[name][1].to(buffer))):
             buffer.data.copy_(values)
+    if directory and not unclear_names and (is_new_base or own_samples != {sample}):
+        outdated_samples = set() if is_new_base else own_samples - {sample}
+        _write_record(directory, sample, [it[1] for it in originals.values()], outdated_samples)
     if changed_names and not keep_statistics:
         _logger.warning(
             "training has changed the running statistics %s of the base, which the model lacks,"
@@ -71,14 +86,47 @@ def reset_base_statistics(
         )
 
 
+def _read_record(directory: Path, sample: str, buffers: list[Any]) -> tuple[str, list[Any]] | None:
+    """Return the saved sample and statistics that equal the base's, or else the latest ones."""
+    import torch
+
+    ranked = []
+    for path in directory.glob("*.pt"):
+        try:
+            values = torch.load(path, weights_only=True)
+            is_equal = all(map(_is_rounded_copy, buffers, values))
+            ranked.append((path.stem == sample, is_equal, path.stat().st_mtime, path.stem, values))
+        except Exception as error:  # A corrupt file can raise an error of any type.
+            _logger.warning("cannot read the statistics of a PEFT base in %s: %r", path, error)
+    return max(ranked)[-2:] if ranked else None
+
+
+def _write_record(directory: Path, sample: str, values: list[Any], outdated: set[str]) -> None:
+    import torch
+
+    temporary_path = directory / f"{os.getpid()}-{threading.get_ident()}.tmp"
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        torch.save(values, temporary_path)
+        temporary_path.replace(directory / f"{sample}.pt")
+        for name in outdated:
+            (directory / f"{name}.pt").unlink(missing_ok=True)
+    except (OSError, RuntimeError) as error:
+        _logger.warning("cannot save the statistics of the PEFT base in %s: %s", directory, error)
+
+
+def _digest_text(text: str) -> str:
+    return hashlib.sha256(text.encode()).hexdigest()
+
+
 def _sample_parameters(source: Source, base_names: Collection[str]) -> str:
-    """Return evenly spaced values of each frozen parameter, as a text in which NaN equals NaN."""
+    """Return a digest of evenly spaced values of each frozen parameter."""
     samples = []
     for name, tensor in source.tensors.items():
         if name in base_names and name in source.frozen_names and not is_meta_tensor(tensor):
             flat = (tensor.to_local() if is_sharded(tensor) else tensor).flatten()
             samples.append(flat[:: len(flat) // _SAMPLE_SIZE + 1].tolist())
-    return repr(samples)
+    return _digest_text(repr(samples))
 
 
 def _is_rounded_copy(buffer: Any, values: Any) -> bool:

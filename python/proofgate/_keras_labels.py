@@ -2,18 +2,22 @@
 
 A *label* says which of its like siblings a layer or variable is. In a custom layer or model, that
 is its explicit name, or else the attribute that holds it. In a Functional model, it is its explicit
-name, or else the inputs on which it depends and its activation.
+name, or else the inputs on which it depends and its activation. If a sibling has those too, `#`
+and a digest of the operations before and after it follow.
 """
 
+import hashlib
 import re
 from collections import defaultdict
 from collections.abc import Collection, Iterator, Mapping
+from contextlib import suppress
 from typing import Any
 
 from proofgate._names import format_names
 from proofgate.errors import InvalidTensorError
 
 _UNKNOWN_LABEL = "?"
+_DIGEST_PATTERN = re.compile(r"#[0-9a-f]{8}(?=/)")
 _NUMBER_PATTERN = re.compile(r"_\d+$")
 
 
@@ -52,14 +56,20 @@ def check_label_order(
 ) -> None:
     """Fail if a tensor's label differs from its counterpart's, and is that of another tensor."""
     check_labels_known({it: local_labels.get(it, "") for it in matches if matches[it] in labels})
-    pairs = {it: (local_labels.get(it), labels.get(name)) for it, name in matches.items()}
-    pairs = {it: pair for it, pair in pairs.items() if all(pair) and pair[0] != pair[1]}
-    unmatched_labels = {label for _, label in pairs.values()}
-    for local_name, (local_label, label) in pairs.items():
-        if local_label in unmatched_labels:
-            raise _create_order_error(
-                f'"{local_name}" ({local_label})', f'"{matches[local_name]}" ({label})'
-            )
+    full_pairs = {it: (local_labels.get(it, ""), labels.get(matches[it], "")) for it in matches}
+    # A bank's own operation, such as a dropout, changes every digest.
+    short_pairs = {
+        it: (_DIGEST_PATTERN.sub("", local_label), _DIGEST_PATTERN.sub("", label))
+        for it, (local_label, label) in full_pairs.items()
+    }
+    for pairs in (short_pairs, full_pairs):
+        pairs = {it: pair for it, pair in pairs.items() if all(pair) and pair[0] != pair[1]}
+        unmatched_labels = {label for _, label in pairs.values()}
+        for local_name, (local_label, label) in pairs.items():
+            if local_label in unmatched_labels:
+                raise _create_order_error(
+                    f'"{local_name}" ({local_label})', f'"{matches[local_name]}" ({label})'
+                )
 
 
 def check_name_order(matches: Mapping[str, str], explicit_names: Collection[str] = ()) -> None:
@@ -90,21 +100,23 @@ def _label_siblings(layer: Any, children: list[Any]) -> dict[int, str]:
     """Map the id of each of `children` that has the shapes of another to its label and a slash."""
     class_names = {base.__name__ for base in type(layer).__mro__}
     if "Functional" in class_names and "Sequential" not in class_names:
-        paths, fallback = _list_input_paths(layer), ""
+        paths, digests = _list_input_paths(layer), _digest_branches(layer)
     elif "Sequential" in class_names or type(layer).__module__.startswith(("keras.", "tf_keras.")):
         return {}  # The order is that of the computation, or fixed by the code of Keras.
     else:
         # PyTorch keeps the attributes that are modules apart. The preferred path comes last.
         found = list(_find_attributes(vars(layer) | vars(layer).get("_modules", {}), ""))
         found.sort(key=lambda it: ("*" in it[1], it[1][0] == "_", it[1]), reverse=True)
-        paths, fallback = dict(found), _UNKNOWN_LABEL + "/"
+        paths, digests = dict(found), {}
     groups: dict[object, dict[str, list[int]]] = defaultdict(lambda: defaultdict(list))
     for child in children:
         shapes = frozenset(tuple(it.shape) for it in getattr(child, "weights", [child]))
         label = child.name if has_explicit_name(child) else paths.get(id(child), "")
         groups[shapes][label].append(id(child))
     return {
-        child_id: f"{label}/" if len(child_ids) == 1 or not fallback else fallback
+        child_id: f"{label}/"
+        if len(child_ids) == 1
+        else (f"{label}#{digests.get(child_id, 8 * '0')}/" if digests else f"{_UNKNOWN_LABEL}/")
         for group in groups.values()
         if sum(map(len, group.values())) > 1
         for label, child_ids in group.items()
@@ -133,9 +145,7 @@ def _list_input_paths(model: Any) -> dict[int, str]:
         inputs[id(layer)] = {layer.name if is_named else f"input {index}"}
     for _, nodes in sorted(model._nodes_by_depth.items(), reverse=True):
         for node in nodes:
-            # Keras 2 calls the operation of a node its layer.
-            key = "operation" if hasattr(node, "operation") else "layer"
-            own, *parents = (getattr(it, key) for it in (node, *node.parent_nodes))
+            own, *parents = map(_get_operation, (node, *node.parent_nodes))
             inputs.setdefault(id(own), set()).update(*(inputs.get(id(it), ()) for it in parents))
             # The order of the operands decides which of two layers on one input comes first.
             if name := getattr(getattr(own, "activation", None), "__name__", None):
@@ -143,3 +153,42 @@ def _list_input_paths(model: Any) -> dict[int, str]:
     return {
         key: "+".join(sorted(names)) + activations.get(key, "") for key, names in inputs.items()
     }
+
+
+def _digest_branches(model: Any) -> dict[int, str]:
+    """Map the id of each layer to a digest of the graph before and after it, without any names."""
+    nodes = [it for _, level in sorted(model._nodes_by_depth.items(), reverse=True) for it in level]
+    digests: dict[int, str] = {}
+    for node in nodes:
+        parents = sorted(digests.get(id(it), "") for it in node.parent_nodes)
+        digests[id(node)] = _digest_values(_describe_node(node), parents)
+    children, layers = defaultdict[int, list[str]](list), defaultdict[int, list[str]](list)
+    for node in reversed(nodes):
+        digest = _digest_values(digests[id(node)], sorted(children[id(node)]))
+        layers[id(_get_operation(node))].append(digest)
+        for parent in node.parent_nodes:
+            children[id(parent)].append(digest)
+    return {key: _digest_values(sorted(values)) for key, values in layers.items()}
+
+
+def _describe_node(node: Any) -> list[Any]:
+    """Return the class of a node's operation, its scalar settings and its constant operands."""
+    operation, config = _get_operation(node), {}
+    with suppress(Exception):  # A custom layer need not have a config.
+        config = operation.get_config()
+    settings = [
+        it for key, it in sorted(config.items()) if key not in ("name", "trainable", "seed")
+    ]
+    operands = getattr(getattr(node, "arguments", node), "_flat_arguments", [])
+    scalars = [it for it in (*settings, *operands) if isinstance(it, str | int | float)]
+    lambda_code = getattr(getattr(operation, "function", None), "__code__", None)
+    return [type(operation).__name__, scalars, lambda_code and lambda_code.co_names]
+
+
+def _digest_values(*values: Any) -> str:
+    return hashlib.sha256(repr(values).encode()).hexdigest()[:8]
+
+
+def _get_operation(node: Any) -> Any:
+    # Keras 2 calls the operation of a node its layer.
+    return node.operation if hasattr(node, "operation") else node.layer

@@ -7,6 +7,7 @@ import sys
 import weakref
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -150,7 +151,10 @@ def load_model(
             )
         base_names = module_only - own_source.adapter_aliases.keys()
         base_names = {name for name in base_names if not matches_pattern(name, skip)}
-        reset_base_statistics(module, own_source, base_names, keep_statistics, is_new_base)
+        directory = Path(origin.bank.get_directory(), "base-statistics") if origin else None
+        reset_base_statistics(
+            module, own_source, base_names, keep_statistics, is_new_base, directory
+        )
 
     native, is_tree = matcher.native, isinstance(module, Mapping)
     if is_tree:

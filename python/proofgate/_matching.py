@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from proofgate import _native
+from proofgate._adapters import check_scaling
 from proofgate._checkpoints import list_unsaved_names
 from proofgate._keras_labels import check_label_order, check_name_order
 from proofgate._names import format_names, match_aliases, matches_pattern
@@ -49,6 +50,10 @@ class Matcher:
     def private_names(self) -> set[str]:
         """The tensors that are declared local, which no bank loads or submits."""
         return set(filter(self.native.is_declared_local, self.names))
+
+    @cached_property
+    def labels(self) -> dict[str, str]:
+        return self.native.get_labels()
 
     @cached_property
     def _ties(self) -> dict[str, str]:
@@ -95,7 +100,7 @@ class Matcher:
         }
         if source.explicit_names:
             check_name_order(unskipped, source.explicit_names)
-        check_label_order(unskipped, source.labels, self.native.get_labels())
+        check_label_order(unskipped, source.labels, self.labels)
         return matches
 
     def list_unmatched_names(
@@ -140,6 +145,7 @@ class Matcher:
         tensor, role = source.tensors[local_name], self.get_role(name)
         if local_name in source.quantized_names:
             return _check_quantized(name, self.copy_array(name), tensor)
+        check_scaling(name, source.labels.get(local_name, ""), self.labels.get(name, ""))
         # A lazy PyTorch parameter takes the shape of what is loaded into it.
         shape = self.native.get_shape(name)
         if not hasattr(tensor, "materialize") and list(np.shape(tensor)) != shape:

@@ -5,6 +5,7 @@ would have that rounding error as their update.
 """
 
 from collections.abc import Callable, Mapping
+from itertools import product
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -16,6 +17,8 @@ from proofgate.errors import InvalidTensorError
 
 GetStart: TypeAlias = Callable[[str], NDArray[Any] | None]
 """Returns the values that the bank received for a tensor; None if the model lacks it."""
+_Counts: TypeAlias = tuple[int, int]
+"""How many values equal their rounded start, and how many need a dtype's whole precision."""
 
 # A sample of this size shows that a tensor was trained in 32 bits, without a pass over all values.
 _SAMPLE_SIZE = 64
@@ -60,28 +63,28 @@ def find_training_dtypes(
     """
     if declared_dtype == "F32":
         return {}
-    dtypes: dict[str, str] = {}
-    max_counts, unclear_names = (0, _MIN_PRECISE_COUNT - 1), []
-    for dtype_name in [declared_dtype] if declared_dtype else ["BF16", "F16"]:
-        names = [name for name, array in arrays.items() if _fits_dtype(array, dtype_name)]
-        if declared_dtype:
-            return dict.fromkeys(names, dtype_name)
-        rounded_count = precise_count = 0
-        for name in names:
-            array, start = arrays[name], get_start(name)
-            if start is None or start.shape != array.shape:
-                continue
-            rounded_start = round_array(start, dtype_name)
-            rounded_count += int(np.count_nonzero((array != start) & (array == rounded_start)))
-            sample = array.flat[:_SAMPLE_SIZE].astype(np.float32)
-            fractions = np.unique(sample[(sample != start.flat[:_SAMPLE_SIZE]) & (sample % 1 != 0)])
-            count = int(np.count_nonzero(fractions.view(np.uint32) & _LAST_BITS[dtype_name]))
-            precise_count += count
-            is_suspect = count > 0 or (refuses_constants and fractions.size > 0)
-            if is_suspect and not np.array_equal(start, rounded_start):
-                unclear_names.append(name)
-        if (counts := (rounded_count, precise_count)) > max_counts:
-            dtypes, max_counts = dict.fromkeys(names, dtype_name), counts
+    if declared_dtype:
+        return {
+            name: declared_dtype for name in arrays if _fits_dtype(arrays[name], declared_dtype)
+        }
+    counts: dict[str, dict[str, _Counts]] = {"BF16": {}, "F16": {}}
+    unclear_names = []
+    for (dtype_name, own_counts), (name, array) in product(counts.items(), arrays.items()):
+        if not _fits_dtype(array, dtype_name):
+            continue
+        own_counts[name], start = (0, 0), get_start(name)
+        if start is None or start.shape != array.shape:
+            continue
+        rounded_start = round_array(start, dtype_name)
+        rounded_count = int(np.count_nonzero((array != start) & (array == rounded_start)))
+        sample = array.flat[:_SAMPLE_SIZE].astype(np.float32)
+        fractions = np.unique(sample[(sample != start.flat[:_SAMPLE_SIZE]) & (sample % 1 != 0)])
+        precise_count = int(np.count_nonzero(fractions.view(np.uint32) & _LAST_BITS[dtype_name]))
+        own_counts[name] = rounded_count, precise_count
+        is_suspect = precise_count > 0 or (refuses_constants and fractions.size > 0)
+        if is_suspect and not np.array_equal(start, rounded_start):
+            unclear_names.append(name)
+    dtypes = _select_dtypes(counts)
     if unclear_names and not dtypes:
         raise InvalidTensorError(
             f"all values of {format_names(sorted(set(unclear_names)))} fit 16 bits, but they are"
@@ -89,6 +92,23 @@ def find_training_dtypes(
             f" as one of {list(_DTYPE_NAMES)}"
         )
     return dtypes
+
+
+def _select_dtypes(counts: Mapping[str, Mapping[str, _Counts]]) -> dict[str, str]:
+    """Give the arrays the dtype with the most evidence, except those that have more for the other.
+
+    A few values can fit the other dtype by chance, so one array must show it alone.
+    """
+    totals = {
+        dtype_name: (sum(it[0] for it in own.values()), sum(it[1] for it in own.values()))
+        for dtype_name, own in counts.items()
+    }
+    first, second = sorted(totals, key=totals.__getitem__, reverse=True)
+    if totals[first] < (0, _MIN_PRECISE_COUNT):
+        return {}
+    others = {name: it for name, it in counts[second].items() if it > counts[first].get(name, ())}
+    is_mixed = any(max(it) >= _MIN_PRECISE_COUNT for it in others.values())
+    return dict.fromkeys(counts[first], first) | dict.fromkeys(others if is_mixed else (), second)
 
 
 def restore_training_dtypes(

@@ -3,6 +3,7 @@
 Their difference from the round's model would undo the rounds in between.
 """
 
+import logging
 import weakref
 from collections.abc import Iterable
 from typing import Any
@@ -19,6 +20,9 @@ _read_hashes: set[str] = set()
 """The models whose values this process has loaded, read or saved."""
 _last_read_hashes: dict[str, str] = {}
 """The last of those for each bank, by its key."""
+_warned_banks: set[str | None] = set()
+
+_logger = logging.getLogger("proofgate")
 
 
 def record_read(bank_key: str | None, model_hash: str) -> None:
@@ -27,8 +31,10 @@ def record_read(bank_key: str | None, model_hash: str) -> None:
         _last_read_hashes[bank_key] = model_hash
 
 
-def check_model_was_read(bank_key: str | None, model_hash: str, requires_read: bool) -> None:
-    """Fail if the bank has read other models only, or with `requires_read` if it has read none.
+def check_model_was_read(
+    bank_key: str | None, model_hash: str, is_initial: bool, is_module: bool
+) -> None:
+    """Fail if the bank has read other models only, or submits a later module without any read.
 
     This covers the copies of weights, which nothing links to a load.
     """
@@ -36,10 +42,20 @@ def check_model_was_read(bank_key: str | None, model_hash: str, requires_read: b
         return
     if bank_key in _last_read_hashes:
         check_base_hash(_last_read_hashes[bank_key], model_hash)
-    if requires_read:
+    if is_initial:
+        return
+    if is_module:
         raise InvalidTensorError(
             f"this round trains model {model_hash:.16}, which this process has never loaded, so the"
             " weights would undo other rounds; call its load_into, and train again"
+        )
+    # Another process or machine may have read the model.
+    if bank_key not in _warned_banks:
+        _warned_banks.add(bank_key)
+        _logger.warning(
+            "this process has read no model, so it cannot check that the arrays were trained from"
+            " the round's model %.16s; arrays from an earlier one would undo the rounds since",
+            model_hash,
         )
 
 

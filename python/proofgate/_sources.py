@@ -9,7 +9,7 @@ from typing import Any, Literal
 
 import numpy as np
 
-from proofgate._adapters import find_adapter_aliases, find_peft_model
+from proofgate._adapters import find_adapter_aliases, find_peft_model, label_scalings
 from proofgate._extra_state import is_extra_state, list_extra_tensors
 from proofgate._keras import (
     classify_variables,
@@ -49,7 +49,7 @@ class Source:
     explicit_names: set[str] = field(default_factory=set)
     """The components of Keras names whose numbers do not depend on the process."""
     labels: dict[str, str] = field(default_factory=dict)
-    """What tells a Keras variable from others of its shape."""
+    """What tells a Keras variable from others of its shape, or the scaling of an adapter."""
     kinds: dict[str, Literal["table", "dense", "state"]] = field(default_factory=dict)
     """What decides whether the operator must declare a role, in place of the tensor's name."""
     quantized_names: set[str] = field(default_factory=set)
@@ -190,6 +190,7 @@ def _read_torch_module(module: Any) -> Source:
     source.offloaded = find_offloaded_tensors(module, source.tensors)
     source.has_adapter = find_peft_model(module) is not None
     source.adapter_aliases = find_adapter_aliases(module, source.tensors)
+    source.labels = label_scalings(module, source.tensors)
     # The parameters of a module from `torch.jit.load` are plain tensors.
     parameter_names = {name for name, _ in module.named_parameters(remove_duplicate=False)}
     for path, layer in module.named_modules(remove_duplicate=False):

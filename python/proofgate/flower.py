@@ -35,7 +35,7 @@ from flwr.compat.common import recorddict_compat
 from numpy.typing import NDArray
 
 from proofgate._constants import has_changed
-from proofgate._flower_keras import check_filled_layers
+from proofgate._flower_keras import check_client_layers, record_keras_calls
 from proofgate._flower_mods import adapt_mods
 from proofgate._kept import LoadHistory
 from proofgate._loading import check_patterns
@@ -129,7 +129,7 @@ def run_client(
             evaluated_names.update(evaluation or ())
         arrays_before_noise.clear()
         try:
-            with check_filled_layers(model, order):
+            with record_keras_calls(model) as keras_calls:
                 trained, metrics = exchange.train({**settings, **(train_config or {})})
             _check_divergence(model, trained)
         except _NoResultError as error:
@@ -142,6 +142,7 @@ def run_client(
         exact = trained
         if len(arrays_before_noise) == len(trained):
             exact = dict(zip(trained, (it.numpy() for it in arrays_before_noise), strict=True))
+        check_client_layers(model, order, keras_calls, list(exact.values()))
         _check_frozen_arrays(model, exact, [*skip, *reset])
         own_names |= _list_names(model, "local")
         statistics = _list_names(model, "statistic") if keep_statistics else set()

@@ -106,8 +106,9 @@ class Model(Mapping[str, NDArray[Any]]):
         one side only. Any other mismatch, a `skip` that matches nothing, and a tensor that the
         module cannot load or train raise `InvalidTensorError`.
 
-        `is_new_base` says whether the base of a PEFT module is another than at the last call. It is
-        needed only if both the parameters and the running statistics of that base have changed.
+        `is_new_base` says whether the base of a PEFT module is another than at the last call, also
+        of an earlier process. It is needed only if both the parameters and the running statistics
+        of that base have changed.
 
         If the module is sharded, as by FSDP2, every rank must make this call, and `submit` too.
         """
@@ -145,7 +146,7 @@ class Model(Mapping[str, NDArray[Any]]):
             check_base_hash(weights.hash, self.hash)
         # A module can have the initial model from the operator, and arrays can be computed anew.
         is_initial = self._origin is None or self._origin.ended_round == 0
-        check_model_was_read(self._bank_key, self.hash, not is_initial and is_module_state(weights))
+        check_model_was_read(self._bank_key, self.hash, is_initial, is_module_state(weights))
         own_loads = list(self._loads.values())
         bank_loads = list_bank_loads(self._bank_key, self.hash, own_loads)
         return encode_trained(self._matcher, own_loads, bank_loads, weights, dtype_name)
@@ -166,10 +167,10 @@ def write_initial_model(
     training, as is each name that matches a pattern in `exclude`. Quantized weights are left out:
     each bank loads those itself.
 
-    `roles` maps patterns to "shared", "frozen", "local", "statistic", "variance", "variance:MEAN"
-    or "tied:SOURCE", which docs/model-files.md defines. A tensor that needs one raises
-    `InvalidTensorError`: above all an embedding table, which must be "local" if it has a row per
-    customer or card.
+    `roles` maps patterns to "shared", "frozen", "local", "statistic", "variance", "variance:MEAN",
+    "input", "scaling:FACTOR" or "tied:SOURCE", which docs/model-files.md defines. A tensor that
+    needs one raises `InvalidTensorError`: above all an embedding table, which must be "local" if it
+    has a row per customer or card.
     """
     patterns, roles = list_patterns(exclude), roles or {}
     source = read_source(weights)

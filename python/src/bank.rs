@@ -60,6 +60,10 @@ impl Bank {
         format!("{}-{}", self.get_id(), committees.get_latest().cluster_id)
     }
 
+    fn get_directory(&self) -> OsString {
+        self.0.get_session().get_directory().into()
+    }
+
     fn await_next_round(&self, py: Python<'_>) -> PyResult<Round> {
         // Reading the expiry logs it if it is near, even while no connection is opened.
         self.0.get_session().get_identity().get_expiry();

@@ -1,21 +1,23 @@
 """A PEFT base with running statistics, under a model that is only the adapter. No cluster."""
 
 import copy
+from types import SimpleNamespace
 
 import peft
 import proofgate
 import pytest
 import torch
+from proofgate._kept import Origin
 from torch import nn
 
 ROWS = torch.linspace(-2, 2, 32).reshape(8, 4)
 
 
-def create_network(seed=0, saved_modules=None):
+def create_network(seed=0, saved_modules=None, **options):
     torch.manual_seed(seed)
     base = nn.Sequential(nn.Linear(4, 4), nn.BatchNorm1d(4), nn.Linear(4, 1))
     base(torch.randn(8, 4))
-    config = peft.LoraConfig(r=2, target_modules=["0"], modules_to_save=saved_modules)
+    config = peft.LoraConfig(r=2, target_modules=["0"], modules_to_save=saved_modules, **options)
     return peft.get_peft_model(base, config).eval()
 
 
@@ -151,3 +153,53 @@ def test_a_module_with_a_merged_adapter_is_refused(model):
     (network := create_network()).merge_adapter()
     with pytest.raises(proofgate.InvalidTensorError, match="unmerge_adapter"):
         model.load_into(network)
+
+
+@pytest.fixture
+def bank_model(model, tmp_path):
+    bank = SimpleNamespace(get_key=lambda: str(tmp_path), get_directory=lambda: str(tmp_path))
+    return proofgate.Model(model._native, Origin(bank, 1))
+
+
+def restore_checkpoint(network):
+    (restored := create_network(2)).load_state_dict(network.state_dict())
+    return restored
+
+
+def test_a_checkpoint_of_the_whole_module_gets_the_original_statistics(bank_model):
+    bank_model.load_into(network := create_network())
+    for _ in range(2):
+        bank_model.load_into(network := restore_checkpoint(change_statistics(network)))
+        assert network(ROWS).equal(create_network()(ROWS))
+
+
+def test_a_restart_with_other_parameters_and_statistics_needs_a_decision(bank_model):
+    bank_model.load_into(create_network())
+    with pytest.raises(proofgate.InvalidTensorError, match="is_new_base=True"):
+        bank_model.load_into(create_network(1))
+    bank_model.load_into(create_network(1), is_new_base=True)
+    for seed in (0, 1):
+        bank_model.load_into(network := change_statistics(create_network(seed)))
+        assert network(ROWS).equal(create_network(seed)(ROWS))
+
+
+def test_a_corrupt_record_of_a_base_is_replaced(bank_model, tmp_path, caplog):
+    bank_model.load_into(create_network())
+    (path,) = tmp_path.glob("base-statistics/*/*")
+    path.write_bytes(b"corrupt")
+    for _ in range(2):
+        bank_model.load_into(create_network())
+    assert [str(path) in message for message in caplog.messages] == [True]
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_another_lora_alpha_is_refused(tmp_path, is_declared):
+    weights, roles = create_network(lora_alpha=8), {}
+    if is_declared:
+        weights, roles = peft.get_peft_model_state_dict(weights), {"*lora_B*": "scaling:4"}
+    model = proofgate.write_initial_model(tmp_path / "model", weights, roles=roles)
+    model.load_into(create_network(lora_alpha=8))
+    with pytest.raises(
+        proofgate.InvalidTensorError, match=r"scaling 8.0, expected 4.0.*lora_alpha"
+    ):
+        model.load_into(create_network(lora_alpha=16))

@@ -1,5 +1,7 @@
 """The roles of Keras variables, and models that match by position. These tests need no cluster."""
 
+import gc
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import keras
@@ -246,6 +248,32 @@ def test_like_layers_match_by_their_attribute_or_their_inputs(write_model, is_fu
     assert len(bank.submissions) == 1
 
 
+@pytest.mark.parametrize("style", ["variables", "thread", "dropped"])
+def test_a_flower_client_is_checked_however_it_fills_its_model(write_model, style):
+    class Client(NumPyClient):
+        def __init__(self, *keys):
+            self.create_network = lambda: create_model(Attributes(keys, True))
+            self.network = self.create_network()
+
+        def train(self, parameters):
+            network = self.create_network() if style == "dropped" else self.network
+            for variable, array in zip(network.weights, parameters, strict=True):
+                variable.assign(array + np.random.random())
+            return [variable.numpy() for variable in network.weights]
+
+        def fit(self, parameters, config):
+            with ThreadPoolExecutor() as pool:
+                (arrays,) = (pool.map if style == "thread" else map)(self.train, [parameters])
+            gc.collect()
+            return arrays, 1, {}
+
+    swapped_client, client = Client("payee", "payer"), Client("payer", "payee")
+    assert run_client(bank := ScriptedBank(write_model(client.network), []), client)
+    with pytest.raises(proofgate.InvalidTensorError, match="is at the position of"):
+        run_client(bank, swapped_client)
+    assert len(bank.submissions) == 1
+
+
 def create_stacks(order):
     layer = Attributes([], True)
     for key, depth in [("payer", 1), ("payee", 2)][::order]:
@@ -259,8 +287,24 @@ def create_gated_unit(order):
     return keras.Model(rows, first * second)
 
 
+def create_branches(create_operation, is_before, order):
+    """Both dense layers have one input and no activation."""
+    rows, branches = keras.Input((4,)), []
+    for index in (0, 1)[::order]:
+        first, second = [keras.layers.Dense(4), create_operation(index)][:: -1 if is_before else 1]
+        branches.append(second(first(rows)))
+    return keras.Model(rows, keras.layers.Add()(branches))
+
+
+BRANCH_OPERATIONS = [
+    lambda index: keras.layers.Activation(["relu", "tanh"][index]),
+    lambda index: lambda rows: rows * (index + 2),
+]
+BRANCHES = [partial(create_branches, it, flag) for it in BRANCH_OPERATIONS for flag in (0, 1)]
+
+
 @pytest.mark.filterwarnings("ignore:.*build")
-@pytest.mark.parametrize("create", [create_stacks, create_gated_unit])
+@pytest.mark.parametrize("create", [create_stacks, create_gated_unit, *BRANCHES])
 def test_swapped_stacks_and_operands_are_refused(write_model, create):
     (model := write_model(create(1))).load_into(create(1))
     with pytest.raises(proofgate.InvalidTensorError, match="is at the position of"):

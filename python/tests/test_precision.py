@@ -43,3 +43,15 @@ def test_three_values_that_fit_16_bits_need_their_dtype(write_model):
         model._encode_trained(weights)
     for dtype, expected in [(torch.bfloat16, "BF16"), ("float32", "F32"), (np.float16, "F16")]:
         assert model._encode_trained(weights, dtype)[0][1] == expected
+
+
+@pytest.mark.parametrize("dtypes", [[torch.bfloat16, torch.half], [torch.half, torch.bfloat16]])
+@pytest.mark.parametrize("change", [0, 1])
+def test_a_list_may_mix_layers_of_both_16_bit_dtypes(write_model, dtypes, change):
+    torch.manual_seed(0)
+    model = write_model(network := nn.Sequential(nn.Linear(16, 16), nn.Linear(16, 8)))
+    for layer, dtype in zip(network, dtypes, strict=True):
+        layer.to(dtype)
+    arrays = [(it + change).float().numpy() for it in network.state_dict().values()]
+    expected = ["F16" if it.dtype == torch.half else "BF16" for it in network.parameters()]
+    assert [tensor[1] for tensor in model._encode_trained(arrays)] == expected

@@ -113,3 +113,10 @@ def test_a_reference_with_an_earlier_model_may_share_the_frozen_base(create_mode
     earlier.load_into(reference)
     assert len(current._encode_trained(network.state_dict())) == 2
     assert_refused(current, reference)
+
+
+def test_arrays_from_a_process_that_has_read_no_model_get_one_warning(create_model, caplog):
+    model = create_model({"weight": np.full(2, 0.7, "f4")})
+    for _ in range(2):
+        assert len(model._encode_trained({"weight": np.ones(2, "f4")})) == 1
+    assert ["has read no model" in message for message in caplog.messages] == [True]

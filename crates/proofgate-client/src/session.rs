@@ -211,7 +211,8 @@ impl Session {
         }
     }
 
-    pub(crate) fn get_directory(&self) -> &Path {
+    /// Returns the directory of this principal and task, within the state directory.
+    pub fn get_directory(&self) -> &Path {
         &self.0.directory
     }
 
