@@ -4,13 +4,13 @@
     python benches/hostile_statistics.py target/debug/examples/statistics_rounds credit.csv
 
 Running statistics do not affect training, so one run of the default optimizer gives each bank's
-statistics under any rule. The attacker knows the others' codes and the test rows, and forges its codes within
-the proven bounds. A cell is the largest loss of ROC-AUC against the plain mean of the honest banks,
-in any round but the first, for the layer momenta 0.1 and 0.01.
+statistics under any rule. The attacker knows the others' codes and the test rows, and forges its
+codes within the proven bounds. A cell is the largest loss of ROC-AUC against the plain mean of the
+honest banks, in any round but the first, for the layer momenta 0.1 and 0.01.
 
-With `--weights`, one attacker of 20 also sends the worst weights within the default L2 bound. A cell
-is then the loss through those, against the same training in which that bank is honest, plus the
-further loss through its statistics.
+With `--weights`, one attacker of 20 also sends the worst weights within the default L2 bound. A
+cell is then the loss through those, against the same training in which that bank is honest, plus
+the further loss through its statistics.
 """
 
 import argparse

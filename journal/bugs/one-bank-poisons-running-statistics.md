@@ -1,25 +1,109 @@
 # One bank in 20 poisoned running statistics, and rare features were clipped
 
 - **Found by** a reading of the journal.
-- **Symptom.** The attacker cost 0.05 of ROC-AUC. Features that are frequent at one bank and rare at the others cost honest banks up to 0.036.
-- **Cause.** One bound for all channels had to both admit the owner and stop the attacker.
-- **Fix.** [Levels](../statistics-levels.md), with which such features cost nothing, and in version 4 of the rules [a sparse part with sublevels](#the-sparse-part). **The attack is only reduced:** from 0.49 to 0.17, where the target is 0.02. [The same bank costs 0.19 through its weights](#the-same-bank-through-its-weights), so no rule for statistics limits it to 0.02.
-- **Test.** `flags_that_are_frequent_at_one_bank_and_rare_at_the_others_have_the_plain_mean`, `hostile_bank_moves_no_mean_if_banks_differ_widely` (an expected failure before), `hostile_bank_cannot_shift_every_mean_*`,
-  `forged_levels_of_one_bank_in_twenty_*` and `forged_codes_of_one_bank_in_32_*` with the limit 0.1, and `proof_refuses_a_full_sparse_part_in_every_channel`.
-- **Cost.** 98 codes per channel instead of 3, and a fourth proof per submission for a model with running statistics; see [its time](#on-a-cluster). Honest banks that differ widely lose up to 0.003 more.
+- **Symptom.** The attacker cost up to 0.49 of ROC-AUC, where the target is 0.02. Features that are frequent at one bank and rare at the others cost honest banks up to 0.036.
+- **Cause.** One bound for all channels had to both admit the owner and stop the attacker. After [levels](../statistics-levels.md) and [a sparse part](#the-sparse-part), up to 0.23 remained, from [three causes](#sides-and-hidden-units).
+- **Fix.** Version 4 of the rules has one-sided codes, needs support per direction, and gives a single bank a say only in the layers of inputs. **One bank in 20 now costs up to 0.015 on new seeds if the others are alike, and up to 0.036 if they differ widely.**
+  The second misses the target. [No rule meets it on all data](#no-rule-meets-both-targets-on-all-data) without missing the honest one.
+- **Test.** `tests/model/hidden_layers.rs`, `forged_codes_of_one_bank_in_twenty_move_a_far_change_little`, `server_step_of_a_large_round_matches_its_specification`, `flags_that_are_frequent_at_one_bank_*`, `hostile_bank_*` and `proof_refuses_a_full_sparse_part_in_every_channel`.
+- **Cost.** 119 codes per channel instead of 3, and a fourth proof per submission; [its time](#on-a-cluster) was measured with 98. A layer that passes for hidden and has rare values needs the role `input`.
+
+## Sides and hidden units
+
+A trace of the published errors per layer and round showed what the attacker used:
+
+1. **Hidden units passed for rare features.** In round 1 nearly every hidden variance falls steeply from 1, so one bank could keep all of them there, or raise a few without limit. The sparse part helped it there too.
+2. **A forged code could be negative.** A fall of 3 is within the first level, although no variance falls by more than 1. Beside an honest fall of 0.96, that took variances to a fiftieth of their value, which also multiplies every error of the mean.
+3. **Support had no direction, and a level admitted the next even if it held a change of all banks.**
+
+`docs/models.md` has the new rule. Which layers are hidden follows from the shapes and the order in the model file, so stored models need no declaration. Rounds of under 12 banks get the first two changes, except that an outlier still counts as unchanged.
+
+### Results
+
+`benches/hostile_statistics.py` runs the crate's own code on the credit data, under the default optimizer, and describes the method. Its attacker forges codes and searches along the gradient, so each figure is a lower bound.
+A cell is the worst of seeds 4 to 6, for the layer momenta 0.1 and 0.01. Those seeds were first run after the rule was final. "Before" is 8cf81ef4, with the attacker for its codes.
+
+| Hostile banks, and their first round | Before | **Now** | With 10 countries, before | **Now** | With 20, before | **Now** |
+|---|---|---|---|---|---|---|
+| 1 of 20, round 1 | .136, .085 | .006, .015 | .232, .063 | **.036**, .013 | .134, .052 | **.032**, .015 |
+| 1 of 20, round 9 | .008, .010 | .005, .002 | .075, .013 | **.028**, .009 | | |
+| 15 of 300, round 1 | .184, .085 | .009, .014 | .249, .071 | **.026**, .013 | | |
+| 1 of 3,000, round 1 | .057, .057 | .003, .004 | .054, .017 | .008, .004 | | |
+
+| Twenty honest banks | Before | **Now** |
+|---|---|---|
+| Equal, or one has a column that the others lack, or each has its own factor on the amounts | 0, .001 | .001, .001 |
+| 10 countries, 90% domestic | .007, .001 | .008, .001 |
+| 20 countries | .022, 0 | **.022**, .001 |
+| Sorted by credit limit | .088, .021 | **.078, .018** |
+
+The bold cells miss a target. On the seeds of the tuning, under plain FedAvg, one bank in 20 cost up to .022 without countries and .038 with them, and sorted honest banks lost up to .103 (before: .098).
+**The earlier claim that honest banks lose at most 0.013 came from one seed, and was wrong.** The top bank of a sorted roster has several times the others' variance of each amount, so it is [one far bank](../statistics-levels.md#one-honest-bank-that-is-far-from-the-others).
+
+**Both attacks at once** (`--weights`, equal banks, from round 1): the worst weights within the default bound cost .026, .108, and forged statistics then add **.011, .047**. Those weights were chosen to make the model fragile.
+
+### What was tried
+
+First, a NumPy model of exact winsorization showed what any rule of this kind can reach. Cells are the worst of both momenta, on seeds 1 to 3, or 1 and 2 with countries.
+
+| The model | 1 of 20 | With 10 countries | Honest, one own column |
+|---|---|---|---|
+| No say for a single bank at all | .001 | .036 | .024 |
+| With the sparse part | .028 | .030 | .024 |
+| And rare features in every layer | .102 | .125 | 0 |
+| And their falls compared across layers | .094 | .082 | 0 |
+| Rare features may raise a variance, but not keep it | .043 | .047 | 0 |
+| Rare features only in the input layer | .028 | .032 | 0 |
+| The sparse part too | .013 | .040 | 0 |
+
+- So the exception costs nothing in the input layer, and honest banks need it only there. With countries, even the strictest rule misses 0.02: the attacker decides for each country whether its two owners count.
+- **Comparing falls across layers**, one of the two remedies that were left untried, gains little.
+- **A proven bound on the number of claimed channels**, the other one, was not built. The fifth row leaves the attacker only the steepest channels of each layer, and still loses .043.
+- **Verifying a claim over several rounds**, on paper. A variance that is held up looks constant for ever, so the check would have to come first. With the layer momentum 0.01 the owner would wait 12 rounds.
+
+Then in the crate, on seeds 1 and 2:
+
+| Change | Result |
+|---|---|
+| No rare features in hidden layers, with the old codes | .066, and .155 with countries |
+| And one-sided codes with support per direction | .033, and .036 |
+| And no sparse part in hidden layers | .021, and .035. Kept |
+| A level of most banks admits the next, as before | .023, and .036 |
+| Six sublevels | .019, and .041, for 16 more codes |
+| Two banks of 20 support a sublevel of an input | .019, and .026. Not kept: it fits the two owners of each country, and admits a tenth of the banks in a wrong unit |
+| A sparse part that is 2 or 3 times as large | .024 and .031; no gain with 20 countries |
+| One more sublevel for the growth of an input, and its sparse part up to 16 first levels | Honest banks with 20 countries lose .026 instead of .034, on seed 3. Kept |
+| A sparse growth that reaches the second level | They lose .020, and sorted ones .081 instead of .092. Not kept: one bank could add 40% per round to one variance, which outruns a layer momentum of 0.01 |
+
+## No rule meets both targets on all data
+
+The targets are a loss of at most 0.01 with honest banks, and of at most 0.02 with one hostile bank of 20, each against the plain mean of the honest banks and on their rows. `benches/far_bank.py` computes a counterexample.
+
+1. Twenty banks train a logistic regression after a normalization of two features. Both predict fraud at 19 banks. At the other, which has a higher fraud rate, the second is noise with 20 times the deviation.
+2. In world H those rows are real. In world A a hostile bank invents them, and runs the honest program on them.
+3. All tensors, codes and reports are equal in both worlds, in every round. So are the settings and the declarations, since the operator does not know the world. A rule therefore publishes the same model in both, even if it sees each update unmasked and remembers all rounds.
+4. Whatever its weights and statistics are, that model is linear, so its ROC-AUC depends only on one angle. The script scans a million angles with the exact ROC-AUC.
+5. **Every model that meets H's target loses at least 0.035 in A. Every model that meets A's target loses at least 0.038 in H.**
+
+So a rule can only choose which target to miss, and by how much, when banks differ. This does not show that .036 is the least loss on the credit data with countries. It shows that no rule removes the bug, which is a loss above the target on some data.
+It also covers the honest bank that counts only in part. Telling that bank would take a comparison with the others' statistics, which it cannot see.
+
+Two earlier arguments failed a check by another model. One claimed equal tensors in worlds whose weights differed, and covered one round. The other showed that the same bank costs up to 0.19 through its weights, which bounds no loss through statistics.
+
+The remaining sections describe earlier attempts.
 
 ## The sparse part
 
 The first level was free: any bank could use all of it in every channel. Now a bank's largest changes are in a segment with a small L2 bound, and the rest counts only as far as a ninth of the banks reach
-in that channel. `docs/models.md` has the formulas. The bound follows the existing one, so it needs no new histogram and no certified field. Rounds of under 12 banks keep the whole first level: one bank
+in that channel. The bound follows the existing one, so it needs no new histogram and no certified field. Rounds of under 12 banks keep the whole first level: one bank
 is too large a share there to be trimmed, and they rely on the exact mean.
 
-### Results
+### Its results
 
-`benches/hostile_statistics.py` runs the crate's own code on the credit data, and describes the method. Its attacker forges codes and searches along the gradient, so it is stronger than that of [the earlier tables](#larger-rosters).
+The training was plain FedAvg. The attacker forges codes and searches along the gradient, so it is stronger than that of [the earlier tables](#larger-rosters).
 It is still a lower bound. Cells are for the layer momenta 0.1 and 0.01, on seed 1, on which the constants were also chosen. The rows of seed 2 were measured after that choice.
 
-| Hostile banks, and their first round | Before | **Now** | With 10 countries, before | **Now** |
+| Hostile banks, and their first round | Before | **After** | With 10 countries, before | **After** |
 |---|---|---|---|---|
 | 1 of 20, round 1 | .385, .445 | .044, .083 | .352, .420 | .088, .095 |
 | 1 of 20, round 9 | .212, .203 | .004, .003 | .183, .348 | .043, .002 |
@@ -30,7 +114,7 @@ It is still a lower bound. Cells are for the layer momenta 0.1 and 0.01, on seed
 | 1 of 300, round 1 | .063, .080 | .041, .021 | .076, .090 | .059, .041 |
 | 1 of 3,000, round 1 | .017, .023 | .019, .019 | .061, .042 | .058, .039 |
 
-| Twenty honest banks | Before | **Now** |
+| Twenty honest banks | Before | **After** |
 |---|---|---|
 | Equal, or one has a column that the others lack | 0, 0 | 0, 0 |
 | Each has its own factor on the amounts | 0, 0 | .001, 0 |
@@ -41,7 +125,7 @@ It is still a lower bound. Cells are for the layer momenta 0.1 and 0.01, on seed
 
 **For one bank in 20, the target of 0.02 is missed by up to 0.145 from round 1 on, and by 0.023 from round 9 on. The honest target of 0.01 is missed by 0.003 with 20 countries,** as it was by 0.002 before.
 
-### What was tried
+### What was tried then
 
 A NumPy model without rare features, anchors or false outliers compared the designs. Its cells are the worst of both momenta, for 1 of 20 from round 1, without and with countries.
 
@@ -66,7 +150,7 @@ the first and the final one:
 | A sparse part for changes of any size | A tenth of the banks in a wrong unit no longer counted as unchanged, and four tests failed |
 | Support per direction, no negative fills of the growth, and no level beyond one that is under 0.6 full | .085 became .038 with countries and without rare features. Not kept: the last would limit an honest minority |
 
-### What remains
+### What remained
 
 No argument shows that the statistics alone cannot meet the target. Two causes were measured:
 
@@ -85,24 +169,6 @@ Each value is the median of 12 banks, and the versions alternated. Version 4 als
 |--:|---|---|
 | 64 | 42, 45, 37 | 45, 56, 64 |
 | 2,048 | 377, 352, 378 | 391, 415, 392 |
-
-## The same bank through its weights
-
-The target asks that one hostile bank of 20 cost at most 0.02. The best that any rule for statistics can do is to publish the exact mean of true statistics. `hostile_statistics.py --weights` grants that, and lets the same attacker, with the same knowledge,
-choose its weights within the default L2 bound, by ten Frank-Wolfe steps per round. The data, the network and the measure are those of [the results](#results). The bound is a transcription of `docs/models.md`, and the server step is plain FedAvg, as there.
-
-| First hostile round, and seed | Through the weights | Through the statistics | With 10 countries: weights | Statistics |
-|---|---|---|---|---|
-| Round 1, seed 1 | .024, .190 | .044, .083 | .053, .106 | .088, .095 |
-| Round 1, seed 2 | .029, .158 | .165, .105 | .056, .185 | |
-| Round 9, seed 1 | .008, .008 | .004, .003 | .032, .022 | .043, .002 |
-| Round 9, seed 2 | .009, .010 | .003, .004 | .032, .025 | |
-
-In every cell in which the statistics miss 0.02, the weights miss it too, and their worst loss is the larger one. The [threat model](../../docs/threat-model.md) accepts any bounded update. So even a perfect rule for statistics would
-not keep that bank's whole harm below 0.02, and each stricter rule so far has cost honest banks.
-
-**The bug stays open.** A model that checked this argument found it valid for the whole harm, and no proof that forged statistics cannot be limited: the weights were attacked only under plain FedAvg, and two remedies under [What remains](#what-remains) are untried. Nor does it show that the statistics add nothing. With the layer momentum 0.1 they are the stronger attack, by up to 0.14, and the two attacks were not combined. Slowing the published statistics was not built: it would delay the honest ones in the same first
-rounds, in which a raw feature must get from (0, 1) to its true moments at once.
 
 ## Larger rosters
 
@@ -133,43 +199,6 @@ An honest bank differs in a few channels, and the attacker uses the same allowan
 | On the first levels, at 2 times the previous round's median | .054, .080 | .010, .004 | .047, .058 | .022, .007 | .004, .001 | 0, 0 |
 
 - The first misses the honest target of 0.01. No proof could enforce it either: a change is a weighted sum of codes, and the proof bounds their plain norm.
-- The second costs honest banks nothing here, and cuts the worst loss from 0.39 to 0.08. A stronger attacker [gets 0.23](#what-was-tried), so it was not built in this form. It needs a fourth segment, and so one more proof per
+- The second costs honest banks nothing here, and cuts the worst loss from 0.39 to 0.08. A stronger attacker [gets 0.23](#what-was-tried-then), so it was not built in this form. It needs a fourth segment, and so one more proof per
   submission: in the present one, a bank would spend the norm of its 78 other codes per channel on the first levels. It also needs a third histogram, and a field in the certified profile. A bank that exceeds the bound
   should carry the excess into its second level, so that a change at all banks stays exact; that was not simulated.
-
-## What one round's statistics cannot show
-
-**For the statistics alone, nothing shows that 0.02 is unreachable.** An earlier version of this file argued that no rule on these updates meets both targets.
-A [review](../review-of-the-durability-fixes.md) showed that argument to be invalid:
-
-- It chose the channel with the smallest variance `s`, and needed the smallest ratio `s / v`. With `r = 0.9`, the channels `(v, s) = (1, 0.5)` and `(100, 1)` needed a negative variance in world B.
-- It claimed that all tensors are equal in both worlds. The weights are not: a constant input normalizes to 0, so that channel's scale has a gradient in A and none in B.
-- The worlds agree for one round only. The coordinators can remember rounds, and the tables leave out the attack's first round.
-- It did not show that the channel is worth more than 0.02, and did not cover the loss that grows with the hostile share, which is most of the 0.39.
-
-What holds is narrower: the running statistics of a single round cannot separate two worlds in one channel.
-
-1. A layer leaves `v' = r * v + (1 - r) * s`. Take the channel with the layer's smallest ratio `s / v`, where `s` is the same at 19 banks and below the model's `v`.
-2. In world A, `s > 0`, and bank 20 is hostile and sends a variance `S` that is far larger.
-3. In world B, the input is constant at the 19, their retention is `r + (1 - r) * s / v`, and bank 20 honestly has the variance `S`. The 19 send the same `v'`. Each other channel has a ratio at least as large, so
-   some variance of at least 0 gives its `v'` too.
-4. A rule that sees only those statistics publishes the same variance in both worlds. B needs about `S / 20`, or bank 20's inputs are normalized to huge values: omitting such a bank [cost 0.08](../statistics-levels.md#method).
-   A needs about `s`, and `S / 20` mutes the channel.
-
-A rule that also uses the weights, two rounds with different `v`, or a stated `r` is not covered.
-
-## The check of that argument
-
-A model that wrote none of this read the argument and `hostile_statistics.py --weights`, and ran nothing.
-
-**Valid:** the attack through the weights is a concrete one within the bound, so under plain FedAvg no rule for statistics keeps the *total* loss from one bank of 20 below 0.02. The two worlds of one round are also indistinguishable, as stated.
-
-**Not shown:** that no fix of this bug exists.
-
-- The target concerns the loss that forged statistics cause. A second attack does not bound that.
-- "Nor lower this worst case" needs the combined attack, which was not run. A bank can do both, so a better rule may lower the worst case.
-- The statistics are the stronger attack in 4 of the 7 cells in which they miss 0.02, by up to 0.14.
-- The weights were attacked under FedAvg, and the default is FedAvgM with a warm-up. There are two seeds.
-- Two remedies under "What remains" were neither built nor refuted, and removing the exception for rare features did cut the loss.
-
-So the bug has a real attempt and stays open.

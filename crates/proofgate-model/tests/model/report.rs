@@ -429,6 +429,26 @@ fn bounds_stay_while_too_few_banks_train() {
     }
 }
 
+/// Nothing in the reports tells these trainers from hostile ones, so the operator must admit so few.
+#[test]
+fn few_trainers_set_the_bound_if_min_participants_admits_them() {
+    for (min_participants, norm, expected) in [
+        (5, 3e-5, 8.0),
+        (5, 1e5, 8.0),
+        (4, 3e-5, 1e-4),
+        (4, 1e5, 1e4),
+    ] {
+        let mut training = create_training("");
+        training.min_participants = min_participants;
+        let mut updates = vec![create_update(norm, &[]); 3];
+        updates.resize(11, create_update(0.0, &[]));
+        for _ in 0..45 {
+            training.run_round(&updates);
+        }
+        assert_near(training.resolve_plan().get_l2_bound() / expected, 1.0, 1e-6);
+    }
+}
+
 #[test]
 fn metric_worsens_by_the_set_amount_from_its_best_mean() {
     let settings = "metrics.loss = [0, 10]\nalarm_on_rise.loss = 1";
