@@ -15,7 +15,7 @@ use crate::{
 
 #[derive(Args)]
 pub struct AnswerOptions {
-    /// A CSV file with a header and a row for each record. An empty cell is a missing value
+    /// A CSV file with a header and a row for each record. Cells are trimmed, and an empty one is a missing value
     data: PathBuf,
     /// Answer an evaluation of this file from `model get --tag`, with the columns `label` and `score` [default: answer a query for statistics]
     #[arg(long, value_name = "FILE")]
@@ -29,10 +29,13 @@ pub struct AnswerOptions {
 
 /// Returns the result of `parse` for each cell of the column `name`.
 fn read_column<T>(csv: &[u8], name: &str, parse: fn(&str) -> Option<T>) -> anyhow::Result<Vec<T>> {
-    let mut reader = ReaderBuilder::new().trim(Trim::Headers).from_reader(csv);
+    let mut reader = ReaderBuilder::new().trim(Trim::All).from_reader(csv);
     let headers = reader.headers()?.clone();
     let mut indexes = (0..headers.len()).filter(|&index| &headers[index] == name);
-    let index = (indexes.next()).with_context(|| format!("it has no column {name:?}"))?;
+    let index = indexes.next().with_context(|| {
+        let found = Vec::from_iter(headers.iter().take(20));
+        format!("it has no column {name:?}; its first line, split at commas, begins with {found:?}")
+    })?;
     ensure!(indexes.next().is_none(), "it has two columns {name:?}");
     let (mut values, mut record) = (Vec::new(), csv::StringRecord::new());
     while reader.read_record(&mut record)? {
@@ -44,10 +47,10 @@ fn read_column<T>(csv: &[u8], name: &str, parse: fn(&str) -> Option<T>) -> anyho
 }
 
 fn parse_number(cell: &str) -> Option<f64> {
-    match cell.trim() {
+    match cell {
         "" => Some(f64::NAN),
-        "true" | "True" => Some(1.0),
-        "false" | "False" => Some(0.0),
+        "true" | "True" | "TRUE" => Some(1.0),
+        "false" | "False" | "FALSE" => Some(0.0),
         text => text.parse().ok(),
     }
 }

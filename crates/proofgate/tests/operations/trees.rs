@@ -97,7 +97,7 @@ async fn no_sum_of_a_training_lacks_a_bank() {
     shell.expect_error(answer, "it has no column \"amount\"");
     let rows = list_rows(&bank)
         .rev()
-        .map(|[amount, label]| format!("{amount},{label}\n"));
+        .map(|[amount, label]| format!("{amount}, {label}\n"));
     shell.write_file(
         "data.csv",
         format!("amount,label\n{}", String::from_iter(rows)),
