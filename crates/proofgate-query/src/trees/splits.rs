@@ -3,7 +3,7 @@
 use super::{Trees, specification::HESSIAN_FACTOR};
 
 /// The inverse of the variance that is assumed for the difference between a node's weight and its parent's.
-const PRIOR_PRECISION: f64 = 10.0;
+const PRIOR_PRECISION: f64 = 40.0;
 /// A leaf's sum of hessians must exceed its noise by this many standard deviations.
 const MIN_HESSIAN_DEVIATIONS: f64 = 2.0;
 
