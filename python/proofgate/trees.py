@@ -49,16 +49,18 @@ def train(
     task: str = "trees",
     banks: Iterable[int] | None = None,
     duration: timedelta | None = None,
+    dimension: int | None = None,
 ) -> "Booster":
     """As the operator of `config_path`, order a training and wait for its model.
 
     `specification` is a TOML file, or a dict with the same keys. The first training creates `task`
-    with the ids in `banks`, by default all. A round waits `duration` for a bank, and is then
-    repeated. Repeating the call continues the training, or returns the same model.
+    with the ids in `banks`, by default all, and with `dimension` coordinates, by default as many as
+    it needs. A round waits `duration` for a bank, and is then repeated. Repeating the call
+    continues the training, or returns the same model.
     """
     booster, (text, is_json) = _create_booster(), _read_specification(specification)
     bank_ids = None if banks is None else set(banks)
-    model = _native.train_trees(config_path, text, is_json, task, bank_ids, duration)
+    model = _native.train_trees(config_path, text, is_json, task, bank_ids, duration, dimension)
     booster.load_model(bytearray(model))
     return booster
 

@@ -135,6 +135,7 @@ async fn ensure_asked(
 
 /// Trains the trees of `specification`, which is TOML unless `is_json`, and returns the XGBoost model.
 #[pyfunction]
+#[allow(clippy::too_many_arguments, reason = "they are those of `trees.train`")]
 pub fn train_trees(
     py: Python<'_>,
     config_path: PathBuf,
@@ -143,6 +144,7 @@ pub fn train_trees(
     task_name: &str,
     bank_ids: Option<BTreeSet<u32>>,
     duration: Option<Duration>,
+    dimension: Option<usize>,
 ) -> PyResult<Vec<u8>> {
     run_call(py, async {
         let query = match is_json {
@@ -152,8 +154,9 @@ pub fn train_trees(
         let operator = Operator::open(&ClientConfig::load(&config_path)?)?;
         let mut options = QueryTaskOptions {
             duration,
+            dimension,
             trees: Some(query.clone()),
-            ..QueryTaskOptions::default()
+            banks: None,
         };
         if let Some(ids) = bank_ids {
             let roster = operator.get_administration().await?.roster;

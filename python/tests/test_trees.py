@@ -36,6 +36,7 @@ def test_exact_trees_predict_as_pooled_xgboost_and_bad_input_is_named(create_clu
         ({"label": "y", "features": [], "max_depth": "3"}, {}, "max_depth"),
         (tmp_path / "missing.toml", {}, "missing.toml"),
         (path, {"banks": [1, 9]}, "bank 9, which is not enrolled"),
+        (path, {"dimension": 100}, "its task has 100"),
     ]:
         with pytest.raises(proofgate.QueryError, match=expected):
             proofgate.trees.train(config_path, malformed, **options)

@@ -39,6 +39,8 @@ pub struct QueryTask {
     operator: Operator,
     /// The round for which each query was last attached.
     rounds: BTreeMap<Digest, u64>,
+    /// The latest entry of `rounds`.
+    attached: Option<(Digest, u64)>,
     dimension: usize,
     /// What must be ordered before the next query.
     setup: Vec<Operation>,
@@ -161,12 +163,11 @@ impl Operator {
             setup.push(Operation::from_model(&model, &optimizer_state)?);
         }
         let orders = ordered.iter().flat_map(|it| it.chain.get_orders());
-        let rounds = orders
-            .filter_map(|it| find_attached_query(&it.statement.operation))
-            .collect();
+        let rounds = Vec::from_iter(orders.filter_map(|it| find_attached_query(&it.statement.operation)));
         Ok(QueryTask {
             operator,
-            rounds,
+            attached: rounds.last().copied(),
+            rounds: rounds.into_iter().collect(),
             dimension,
             setup,
         })
@@ -238,7 +239,8 @@ impl QueryTask {
             .await?;
         }
         self.setup.clear();
-        self.rounds.insert(Digest::compute(&query.to_json()), round);
+        self.attached = Some((Digest::compute(&query.to_json()), round));
+        self.rounds.extend(self.attached);
         Ok(round)
     }
 
@@ -257,6 +259,9 @@ impl QueryTask {
                 unordered_round = match self.find_next_round().await? {
                     (round, true) => (round + 1).max(first_round + query.count_rounds()),
                     (round, false) if round > training.get_next_round() => round,
+                    (_, false) if self.attached != Some((Digest::compute(&query.to_json()), first_round)) => {
+                        return Err(refuse(format!("another query has ended the training of round {first_round}")));
+                    }
                     (round, false) => {
                         let operation = Operation::Resume {
                             round_limit: Some(remaining_count),

@@ -206,4 +206,15 @@ async fn no_sum_of_a_training_lacks_a_bank() {
     expect_refusal(&bank, 100, "allow_changed_banks").await;
     policy.allow_changed_banks = true;
     drop_out::<6>(&open_bank(1, &policy).await).await;
+
+    // The command of the unfinished training must not resume the rounds of its successor.
+    order("pause");
+    order("abort 6 --reason test");
+    shell.write_file("spec.toml", SPECIFICATION);
+    let command = "proofgate operator query trees spec.toml --name noisy";
+    shell.expect_error(command, "another query has ended the training of round 1");
+    let consortium = "--consortium ../consortium.toml";
+    shell.run_script("proofgate operator export --output export");
+    let rebuild = format!("proofgate audit rebuild-trees export --output partial.json {consortium}");
+    assert_contains(&shell.run_script(&rebuild), "wrote 0 of 2 trees");
 }
