@@ -10,7 +10,10 @@ use proofgate_core::BlobRef;
 use proofgate_query::{Answer, Column, Subject};
 
 use crate::{
-    client_options::ClientOptions, files::read_bytes, output::print_line, query_report::write_trees,
+    client_options::ClientOptions,
+    files::{check_writable, read_bytes},
+    output::print_line,
+    query_report::write_trees,
 };
 
 #[derive(Args)]
@@ -77,6 +80,12 @@ fn read_answer(csv: &[u8], subject: &Subject) -> anyhow::Result<Answer> {
 impl AnswerOptions {
     pub async fn run(self) -> anyhow::Result<()> {
         let csv = read_bytes(&self.data)?;
+        if let Some(path) = &self.trees {
+            check_writable(path)?;
+            print_line(
+                "waiting for an open round of a training; the operator has the model of one that has ended",
+            )?;
+        }
         let model = self.model.as_deref().map(read_bytes).transpose()?;
         let model_hash = model.map(|bytes| BlobRef::compute(&bytes).hash.to_string());
         let bank = Bank::open(&self.client.apply_bank_default().load_config()?)?;

@@ -38,6 +38,18 @@ pub fn read_bytes(path: &Path) -> anyhow::Result<Vec<u8>> {
     fs::read(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// Checks that a file can be created beside `path`, before work whose result would otherwise be lost.
+pub fn check_writable(path: &Path) -> anyhow::Result<()> {
+    ensure!(
+        !path.is_dir(),
+        "cannot write {}: it is a directory",
+        path.display()
+    );
+    let probe = path.with_added_extension(format!("{}.tmp", std::process::id()));
+    let result = write_output_file(&probe, &[]).and_then(|()| fs::remove_file(&probe));
+    result.with_context(|| format!("cannot write {}", path.display()))
+}
+
 /// Reads the safetensors file at `path`, which may be a pipe. Memory for the tensors is allocated only
 /// after the header has shown that they are within the limits of a model.
 pub fn read_model_file(path: &Path, options: &ImportOptions) -> anyhow::Result<Vec<u8>> {

@@ -163,7 +163,8 @@ impl Operator {
             setup.push(Operation::from_model(&model, &optimizer_state)?);
         }
         let orders = ordered.iter().flat_map(|it| it.chain.get_orders());
-        let rounds = Vec::from_iter(orders.filter_map(|it| find_attached_query(&it.statement.operation)));
+        let rounds =
+            Vec::from_iter(orders.filter_map(|it| find_attached_query(&it.statement.operation)));
         Ok(QueryTask {
             operator,
             attached: rounds.last().copied(),
@@ -259,8 +260,13 @@ impl QueryTask {
                 unordered_round = match self.find_next_round().await? {
                     (round, true) => (round + 1).max(first_round + query.count_rounds()),
                     (round, false) if round > training.get_next_round() => round,
-                    (_, false) if self.attached != Some((Digest::compute(&query.to_json()), first_round)) => {
-                        return Err(refuse(format!("another query has ended the training of round {first_round}")));
+                    (_, false)
+                        if self.attached
+                            != Some((Digest::compute(&query.to_json()), first_round)) =>
+                    {
+                        return Err(refuse(format!(
+                            "another query has ended the training of round {first_round}"
+                        )));
                     }
                     (round, false) => {
                         let operation = Operation::Resume {

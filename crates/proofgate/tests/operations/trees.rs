@@ -94,6 +94,10 @@ async fn no_sum_of_a_training_lacks_a_bank() {
     shell.run_script("printf '[queries]\nallow = [\"trees\"]\nallow_exact = true\n' >> bank.toml");
     let answer = "proofgate answer data.csv --trees trees.json";
     shell.write_file("data.csv", "label\n1\n");
+    shell.expect_error(
+        &answer.replace("trees.json", "data.csv/x"),
+        "cannot write data.csv/x",
+    );
     shell.expect_error(answer, "it has no column \"amount\"");
     let rows = list_rows(&bank)
         .rev()
@@ -215,6 +219,7 @@ async fn no_sum_of_a_training_lacks_a_bank() {
     shell.expect_error(command, "another query has ended the training of round 1");
     let consortium = "--consortium ../consortium.toml";
     shell.run_script("proofgate operator export --output export");
-    let rebuild = format!("proofgate audit rebuild-trees export --output partial.json {consortium}");
+    let rebuild =
+        format!("proofgate audit rebuild-trees export --output partial.json {consortium}");
     assert_contains(&shell.run_script(&rebuild), "wrote 0 of 2 trees");
 }
