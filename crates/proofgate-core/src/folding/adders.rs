@@ -16,6 +16,15 @@ use crate::{
 const AVOIDANCE: Backoff = Backoff::new(NODE_DOWN_TIMEOUT, NODE_DOWN_TIMEOUT.saturating_mul(16));
 /// Each further adder costs the transfer of a sum inside its site, so a share grows by this many bodies at a time.
 const SHARE_STEP: usize = 4;
+/// While a round is open, one fold reads this many bytes from a source, or this many bodies if that is more.
+const MAX_READ_BYTES: usize = 20_000_000;
+const MIN_READ_COUNT: usize = 2;
+
+/// Returns the number of bodies of `sum_length` bytes that one fold of an open round reads from one source. Every
+/// receipt waits for those reads, so the bodies of a lost site are spread over several folds.
+pub(super) fn compute_max_read_count(sum_length: usize) -> usize {
+    MIN_READ_COUNT.max(MAX_READ_BYTES / sum_length)
+}
 
 /// The failures in one round.
 #[derive(Default)]
@@ -96,6 +105,9 @@ pub(super) struct AdderSelection<'a> {
     pub last_resort: Option<Principal>,
     /// The number of bodies of each node, apart from those that it reads from a source and for those.
     body_counts: BTreeMap<(Principal, bool), usize>,
+    /// The most bodies that are read from one source. A further body that needs it gets no adders.
+    pub max_read_count: usize,
+    read_counts: BTreeMap<Principal, usize>,
 }
 
 impl<'a> AdderSelection<'a> {
@@ -115,6 +127,8 @@ impl<'a> AdderSelection<'a> {
             usable,
             last_resort: None,
             body_counts: BTreeMap::new(),
+            max_read_count: usize::MAX,
+            read_counts: BTreeMap::new(),
         }
     }
 
@@ -145,6 +159,13 @@ impl<'a> AdderSelection<'a> {
         };
         let first = select_adder(None)?;
         let second = select_adder(self.registry.get_site(first.node))?;
+        if first.source.or(second.source).is_some() {
+            let read_count = self.read_counts.entry(source).or_default();
+            *read_count += 1;
+            if *read_count > self.max_read_count {
+                return None;
+            }
+        }
         for Adder { node, source } in [first, second] {
             *(self.body_counts.entry((node, source.is_some()))).or_default() += 1;
         }

@@ -12,7 +12,7 @@ use std::{
 
 use super::{
     FoldError, FoldOutcome, FoldPlan,
-    adders::{AdderSelection, FailureHistory},
+    adders::{AdderSelection, FailureHistory, compute_max_read_count},
     pacer::FoldPacer,
 };
 use crate::{
@@ -443,6 +443,9 @@ impl FoldScheduler {
         let mut adders = (round.ledger.list_accepted(base_count as usize))
             .map(|attempt| selection.select_adders(inputs.queue.list_holders(attempt)))
             .collect::<Option<Vec<_>>>()?;
+        if round.phase == Phase::Open {
+            selection.max_read_count = compute_max_read_count(get_sum_length(round));
+        }
         let candidates: BTreeMap<_, _> = (bodies.iter())
             .filter_map(|attempt| {
                 Some((

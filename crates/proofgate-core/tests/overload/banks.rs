@@ -23,6 +23,7 @@ pub struct Bank {
     /// The share of its body after which it falls silent for good.
     pub dies_at_share: Option<f64>,
     pub sent_bytes: f64,
+    pub first_start_at: Duration,
     /// When its next upload starts, if none is running.
     start_at: Option<Duration>,
     upload: Option<ResumableUpload>,
@@ -39,13 +40,17 @@ impl Bank {
         let last_start = scenario.get_deadline() - Duration::from_secs(1);
         let draw_bank = |bank: BankId| {
             let submission = create_unproven_submission(round, bank);
+            let link_rate = scenario.bank_rates[rng.random_range(0..scenario.bank_rates.len())];
+            let dies_at_share = (bank.0 < scenario.dead_count).then(|| rng.random_range(0.1..0.9));
+            let first_start_at = last_start - scenario.burst.mul_f64(rng.random());
             Self {
                 id: get_id(&submission),
                 submission: Some(submission),
-                link_rate: scenario.bank_rates[rng.random_range(0..scenario.bank_rates.len())],
-                dies_at_share: (bank.0 < scenario.dead_count).then(|| rng.random_range(0.1..0.9)),
+                link_rate,
+                dies_at_share,
                 sent_bytes: 0.0,
-                start_at: Some(last_start - scenario.burst.mul_f64(rng.random())),
+                first_start_at,
+                start_at: Some(first_start_at),
                 upload: None,
                 call: None,
                 connections: BTreeSet::new(),

@@ -410,17 +410,17 @@ impl World {
     pub fn log_body(&mut self, id: SubmissionId, holders: [Principal; 2]) {
         let round = self.cluster.get_round();
         let reports = holders.map(|node| create_body_report(round, node, id, BodyReport::Stored));
-        let latency = self.get_latency(End::Node(holders[0]), End::Node(self.leader.node));
+        let Some(latency) = self.get_latency(End::Node(holders[0]), End::Node(self.leader.node))
+        else {
+            return;
+        };
         let commit_delay = self.get_majority_delay(self.leader.node, 2);
-        self.schedule(
-            latency.expect("the holder is up") + commit_delay,
-            move |world| {
-                reports
-                    .into_iter()
-                    .for_each(|it| _ = world.cluster.apply(it));
-                world.verify_body(id, holders);
-            },
-        );
+        self.schedule(latency + commit_delay, move |world| {
+            reports
+                .into_iter()
+                .for_each(|it| _ = world.cluster.apply(it));
+            world.verify_body(id, holders);
+        });
     }
 
     /// The verifier of each holder's site takes its proofs in order of arrival.

@@ -131,6 +131,22 @@ fn throughput_holds_on_cloud_disks_with_a_site_lost() {
     check_overload(&scenario.with_rate(&[Kind::Disk], 125.0 * MIB));
 }
 
+/// The slowest uploads take 20 s. With all reads in one fold, the p99 is 42 s.
+#[test]
+fn bodies_of_a_lost_site_delay_few_other_receipts() {
+    let scenario = Scenario {
+        ingest_count: 12,
+        bank_count: 600,
+        bank_rates: [25.0, 100.0, 100.0, 1_000.0].map(|it| it * MBIT).into(),
+        burst: Duration::from_secs(50),
+        fault: Some(Fault::SiteLostInBurst),
+        ..create_large_model()
+    };
+    let report = run_scenario(&scenario.with_rate(LINK, 2_000.0 * MBIT));
+    assert!(report.receipt_latencies.compute_percentile_s(99) < 35.0);
+    assert!(report.turnaround_s < 16.5);
+}
+
 /// As after a change of route. The banks' links are slow, so each node must take about 60 uploads at once.
 #[test]
 fn delay_that_uploads_do_not_cause_costs_little() {

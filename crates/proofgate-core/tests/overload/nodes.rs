@@ -196,8 +196,9 @@ impl World {
         let instant = self.get_instant();
         for id in self.get_node(node).admission.grant_uploads(instant) {
             // The credit must reach the bank before its bytes flow.
-            let round_trip = self.get_round_trip(End::Node(node), End::Bank);
-            self.schedule(round_trip.unwrap(), move |world| world.start_transfer(id));
+            if let Some(round_trip) = self.get_round_trip(End::Node(node), End::Bank) {
+                self.schedule(round_trip, move |world| world.start_transfer(id));
+            }
         }
     }
 
@@ -438,6 +439,8 @@ impl World {
                 Vec::from([Kind::Inbound, Kind::Cpu, Kind::Disk].map(|it| (node.machine, it)));
             let held_bytes = node.bodies[&transfer.bank].bytes;
             let (limit, weight) = match transfer.sender {
+                _ if node.is_dead => (held_bytes, 1.0),
+                Sender::Holder { node, .. } if self.nodes[&node].is_dead => (held_bytes, 1.0),
                 Sender::Bank { .. } if bank.is_dead(self.body_bytes) => (0.0, 1.0),
                 Sender::Bank { .. } => (held_bytes + bank.link_rate * STEP.as_secs_f64(), 1.0),
                 Sender::Holder { node: holder, .. } => {

@@ -39,8 +39,28 @@ pub struct Scenario {
 #[derive(Clone, Copy, Debug)]
 pub enum Fault {
     SiteLost,
+    /// The same in the middle of the burst, which leaves bodies with one holder.
+    SiteLostInBurst,
     /// These resources of one site's machines have this share of their rate.
     SlowSite(&'static [Kind], f64),
+}
+
+#[derive(Default, PartialEq)]
+pub struct Latencies(pub Vec<Duration>);
+
+impl Latencies {
+    pub fn compute_percentile_s(&self, percent: usize) -> f64 {
+        let mut sorted = self.0.clone();
+        sorted.sort_unstable();
+        (sorted.get(sorted.len() * percent / 100)).map_or(0.0, Duration::as_secs_f64)
+    }
+}
+
+impl std::fmt::Debug for Latencies {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let [p50, p90, p99] = [50, 90, 99].map(|percent| self.compute_percentile_s(percent));
+        write!(formatter, "p50 {p50:.2} s, p90 {p90:.2} s, p99 {p99:.2} s")
+    }
 }
 
 #[derive(Debug, Default, PartialEq)]
@@ -52,6 +72,8 @@ pub struct Report {
     pub efficiency: f64,
     /// The bytes that the live banks have sent, divided by those of their bodies.
     pub sent_ratio: f64,
+    /// The time from the start of each accepted upload to its acceptance.
+    pub receipt_latencies: Latencies,
     pub call_count: u32,
     /// The live banks that are not in the sum.
     pub false_refusal_count: usize,
@@ -82,6 +104,10 @@ impl Scenario {
             unrelated_delay: Duration::ZERO,
             fault: None,
         }
+    }
+
+    pub fn loses_site(&self) -> bool {
+        matches!(self.fault, Some(Fault::SiteLost | Fault::SiteLostInBurst))
     }
 
     pub fn with_rate(mut self, kinds: &[Kind], rate: f64) -> Self {

@@ -117,7 +117,13 @@ impl World {
             let factor = 1.0 - world.scenario.coordinator_cpu_share;
             world.resources.scale_rate(machine, Kind::Cpu, factor);
         }
-        world.inject_fault();
+        match world.scenario.fault {
+            Some(Fault::SiteLostInBurst) => {
+                let time = world.scenario.get_deadline() - world.scenario.burst / 2;
+                world.schedule(time, Self::inject_fault);
+            }
+            _ => world.inject_fault(),
+        }
         world
     }
 
@@ -127,7 +133,7 @@ impl World {
         let site = registry.get_site(CoordinatorId(SITE_COUNT).into());
         let mut machines = Vec::new();
         for (_, node) in (self.nodes.iter_mut()).filter(|(it, _)| registry.get_site(**it) == site) {
-            node.is_dead = matches!(self.scenario.fault, Some(Fault::SiteLost));
+            node.is_dead = self.scenario.loses_site();
             machines.push(node.machine);
         }
         machines.sort_unstable();
@@ -170,6 +176,14 @@ impl World {
             self.discard_bytes(&shares[ids.len()..fold_index]);
             self.step_fold(&shares[fold_index..]);
             self.step_leadership();
+            let latencies = &mut self.report.receipt_latencies.0;
+            let accepted = self
+                .cluster
+                .get_round()
+                .ledger
+                .list_accepted(latencies.len());
+            let starts = accepted.map(|it| self.banks[it.id.bank.0 as usize].first_start_at);
+            latencies.extend(starts.map(|start| self.now - start));
         }
         self.complete_report()
     }
@@ -186,8 +200,7 @@ impl World {
             rates.into_iter().fold(f64::MAX, f64::min) / 2.0
         };
         let transfer_s = needed_bytes / ingest.map(|(_, node)| get_rate(node)).sum::<f64>();
-        let verifier_count =
-            SITE_COUNT - u32::from(matches!(scenario.fault, Some(Fault::SiteLost)));
+        let verifier_count = SITE_COUNT - u32::from(scenario.loses_site());
         let verification = scenario.verification_time * 2 * live.len() as u32 / verifier_count;
         let floor = (Duration::from_secs_f64(transfer_s).max(verification)).max(scenario.burst);
         let burst_start = scenario.get_deadline() - scenario.burst;
