@@ -39,3 +39,32 @@ The backlog then cost two folds of 12 s, which probably read spilled bodies, and
 1. With enough file descriptors for the banks, and without a snapshot in the round, where does the time of 12,000 banks go?
 2. Is the fold of 42 s gone, and what is the floor at 20,000,000 parameters?
 3. Do 12, 24 and 48 ingest nodes accept updates in proportion?
+
+## The second runs
+
+Both workloads ran again on `8cf81ef4`. The changes below follow from their logs.
+
+**The fold after a loss.** At 12,000 banks, one fold of 272 bodies took 7.7 s, and 2,265 bodies waited for the next two. About half of the 272 had one holder left, which is 19 bodies per source, or 14 MB/s. The sources' links carried up to 300 MB/s,
+and the adders of one site were late. A reducer waits for every adder of its site, so one slow connection can explain that; the logs do not show the reads. While the round is open, a fold now reads 20 MB, or two bodies, from each source.
+
+The overload simulation lost a site in the middle of a burst. It gives a read its fair share of the link, so it does not show the slow reads at 2,000,000 parameters. Its receipts count from the start of the upload:
+
+| Parameters, ingest nodes, updates per second | Receipt p50, p90, p99 without the limit, s | With it | Turnaround without, with, s |
+|---|--:|--:|--:|
+| 2,000,000, 8, 80 | 1.3, 2.8, 4.5 | 1.3, 2.8, 4.3 | 1.2, 1.2 |
+| 2,000,000, 28, 267 | 1.8, 4.0, 5.7 | 2.0, 3.9, 5.8 | 1.8, 1.9 |
+| 20,000,000, 12, 12 | 13.2, 31.7, 42.3 | 10.0, 23.0, 29.8 | 16.1, 14.8 |
+
+A new copy of each such body, made beside the folds, would take the reads off their path altogether. It needs a new report in the log, and was not built.
+
+**Masks starved the coordinators.** At 20,000,000 parameters on busy hosts, the coordinators had a third of the CPU that their masks needed, and headers took a minute to log. Each of 48 nodes could run one request for claims per core, each on a thread of its own.
+
+| Option | Verdict |
+|---|---|
+| Two requests per core in all, and the others wait in order | Chosen. A cancelled request then costs nothing. Commits no longer slow down with the claims, so admission now follows the claims' latency too |
+| A lower priority for claims and mask sums | Not built. Where a coordinator shares its machine with an ingest node, it would put every receipt and the close behind the uploads |
+
+The log also passed its limit of 128 MiB with 3,000 banks. The probable cause is that a hedged header is logged by each overloaded coordinator, with its commitment, so the limit now allows three of those. The gain of neither change was measured on one machine.
+
+**What is sequential in a close.** With 12,000 banks, the last verdict was followed by the last fold and the seal (0.25 s), the mask sums (0.19 s), and the audit, the step and the signature (0.09 s). At 20,000,000 parameters these took 1.9, 1.1 to 2.7 and 0.8 to 1.1 s.
+The last body of that size needs 19 s at 25 Mbit/s. Only the mask sums could overlap the fold, if a coordinator summed them for the set that the fold is about to accept. That changes the signer's rules, and was not built.

@@ -60,6 +60,11 @@ impl ClaimClient {
         })
     }
 
+    /// Returns the usual time that the key holders take to answer.
+    pub fn get_latency(&self) -> Duration {
+        self.latency.lock().get_delay()
+    }
+
     /// Prepares the checks of `agreements`, which start with [`ClaimRun::run_wave`].
     pub fn create_run(
         &self,
@@ -129,7 +134,7 @@ impl ClaimRun<'_> {
         }
         let (is_exhausted, start) = (self.running.is_empty(), Instant::now());
         let timeouts = client.leader_connection.get_state().view.get_timeouts();
-        let usual_latency = client.latency.lock().get_delay();
+        let usual_latency = client.get_latency();
         while !self.tally.is_settled()
             && let delay = timeouts.compute_claim_hedge_delay(
                 self.byte_count,

@@ -48,7 +48,7 @@ pub struct NodeLoad {
     pub copy_delay: Duration,
     /// The time for which its oldest proof has waited for a verifier.
     pub verifier_delay: Duration,
-    /// The time that the coordinators take to commit one of its batches, or zero before that is known.
+    /// The time that the coordinators take to commit one of its batches, or to check its mask claims if that is longer. It is zero before that is known.
     pub commit_time: Duration,
 }
 

@@ -1,6 +1,6 @@
 //! Checks mask claims with this coordinator's subset keys, and signs the result.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use proofgate_core::{
     Principal, Signed,
@@ -9,7 +9,7 @@ use proofgate_core::{
     timeouts::STATE_LAG_TIMEOUT,
 };
 use proofgate_transport::Status;
-use tokio::time::timeout;
+use tokio::{sync::Semaphore, time::timeout};
 
 use super::signing::LocalSigner;
 use crate::{
@@ -23,6 +23,14 @@ use crate::{
 /// A decapsulation takes about as long as processing this many bytes.
 const DECAPSULATION_BYTES: usize = 48 << 10;
 
+/// The requests that run at once, of all tasks. Each has a thread, and more of those would starve Raft, the headers and
+/// the folds. One node gets half of these permits at most. A request that is cancelled while it waits costs nothing.
+static THREAD_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(2 * count_cores()));
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 pub(super) struct KeyHolder {
     pub node: Arc<Node>,
     pub applied: Arc<AppliedState>,
@@ -33,12 +41,11 @@ pub(super) struct KeyHolder {
 
 impl KeyHolder {
     pub fn new(node: Arc<Node>, applied: Arc<AppliedState>, signer: LocalSigner) -> Arc<Self> {
-        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Arc::new(Self {
             node,
             applied,
             signer,
-            requests: PeerLimiter::new(core_count),
+            requests: PeerLimiter::new(count_cores()),
         })
     }
 
@@ -66,12 +73,13 @@ impl KeyHolder {
             )));
         }
         let permit = self.requests.acquire_permit(sender, 1).await?;
+        let thread_permit = THREAD_PERMITS.acquire().await;
         let claim_bytes =
             DECAPSULATION_BYTES + keys.get_context().parameters.get_masked_update_len();
         let claim_count = request.submissions.len() * request.subsets.len();
         let checks = run_computation(claim_count * claim_bytes, move || {
             // The computation continues if the call is cancelled.
-            let _permit = permit;
+            let _permits = (permit, thread_permit);
             request.check_claims(keys.get_announcement(), |subset, claim| {
                 Some(keys.check_claim(subset, claim)? || failpoint::trigger("false_mask_match"))
             })

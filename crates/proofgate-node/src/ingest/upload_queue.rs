@@ -137,12 +137,13 @@ impl Ingest {
         if !calls.is_empty() {
             _ = select_ok(calls).await;
         }
+        let commit_time = self.batches.commit_time.lock().get_delay();
         NodeLoad {
             round_trip: start.elapsed(),
             write_time: self.store.take_write_time(),
             copy_delay: (self.partners.state.lock()).get_current_lag(Instant::now().into()),
             verifier_delay: self.proofs.get_delay(),
-            commit_time: self.batches.commit_time.lock().get_delay(),
+            commit_time: commit_time.max(self.claim_client.get_latency()),
         }
     }
 }
