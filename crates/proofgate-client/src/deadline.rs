@@ -150,6 +150,10 @@ pub(crate) async fn prepare_connections(
         let next_time = find_last_ping_time().filter(|&time| Instant::now() < time);
         let next_time = next_time.unwrap_or(find_broadcast_time()?);
         sleep_until(next_time.min(Instant::now() + PING_INTERVAL)).await;
+        // A node has queued a handshake. Spare connections would only lengthen that queue, and a header still gets its own.
+        if !get_session()?.0.client.get_overload_backoff().is_zero() {
+            return None;
+        }
     }
     get_session()?.connect_to_coordinators(find_broadcast_time()?);
     Some(())

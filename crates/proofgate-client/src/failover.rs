@@ -23,6 +23,8 @@ use crate::{
 /// The wait of a long poll whose event may be imminent.
 pub(crate) const SHORT_POLL: Duration = Duration::from_secs(1);
 const MAX_POLLS_PER_SECOND: u32 = 1_000;
+/// The same while the coordinators answer late.
+const MAX_OVERLOAD_POLLS_PER_SECOND: u32 = 250;
 const MAX_POLL_FACTOR: u32 = 16;
 /// Every so many consecutive polls go to all coordinators, in case the preferred one is stale.
 /// A correct coordinator notices that itself, and each broadcast may open connections, so they are rare.
@@ -165,13 +167,33 @@ impl Session {
     /// polls of all its banks together are no load, since they would otherwise slow an overloaded service further.
     pub(crate) fn compute_poll_wait(&self, pending_count: u32) -> Duration {
         let bank_count = self.0.deadline.lock().map_or(0, |it| it.bank_count);
-        let max_factor = (bank_count / MAX_POLLS_PER_SECOND).clamp(1, MAX_POLL_FACTOR);
+        let rate = match self.get_hedge_extension() > Schedule::IMMEDIATE.hedge_delay {
+            true => MAX_OVERLOAD_POLLS_PER_SECOND,
+            false => MAX_POLLS_PER_SECOND,
+        };
+        let max_factor = (bank_count / rate).clamp(1, MAX_POLL_FACTOR);
         SHORT_POLL * pending_count.clamp(1, max_factor)
     }
 
     /// Returns the first response that passes `check`, and prefers its coordinator from then on.
     /// A response that fails `check` counts as a failure of its node.
     pub(crate) async fn call_coordinators<R: Request>(
+        &self,
+        request: R,
+        schedule: Schedule<'_>,
+        check: impl Fn(&R::Response) -> Result<(), AnswerError>,
+    ) -> Result<R::Response, Error> {
+        *self.0.hedge_extension.lock() = self.get_hedge_extension();
+        self.call_with_timeout(request, schedule, check).await
+    }
+
+    /// Returns what an overload adds to the hedge delay of the next call.
+    pub(crate) fn get_hedge_extension(&self) -> Duration {
+        let backoff = (self.0.client.get_overload_backoff()).min(MAX_HEDGE_EXTENSION);
+        backoff.max(*self.0.hedge_extension.lock())
+    }
+
+    async fn call_with_timeout<R: Request>(
         &self,
         request: R,
         schedule: Schedule<'_>,
@@ -190,7 +212,7 @@ impl Session {
         }
     }
 
-    /// Does the same with the shortest hedge delay, however slow an earlier call was, since the round waits only briefly.
+    /// Does the same as [`Self::call_coordinators`] with the shortest hedge delay, however slow an earlier call was, since the round waits only briefly.
     pub(crate) async fn call_promptly<R: Request>(
         &self,
         request: R,
@@ -198,7 +220,7 @@ impl Session {
         check: impl Fn(&R::Response) -> Result<(), AnswerError>,
     ) -> Result<R::Response, Error> {
         *self.0.hedge_extension.lock() = Duration::ZERO;
-        self.call_coordinators(request, schedule, check).await
+        self.call_with_timeout(request, schedule, check).await
     }
 
     /// Returns the response that a majority of the coordinators gives, for one that nobody has signed.

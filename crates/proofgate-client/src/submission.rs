@@ -323,7 +323,7 @@ impl Session {
                     let request = self.create_poll(outgoing, log_index, upload.is_some(), Schedule::IMMEDIATE);
                     let check = |progress: &Progress| self.check_progress(outgoing, progress);
                     // A coordinator that answers late is within reach, and the others are likely to be as busy.
-                    let is_urgent = *self.0.hedge_extension.lock() < STALL_TIMEOUT || was_suspended;
+                    let is_urgent = self.get_hedge_extension() < STALL_TIMEOUT || was_suspended;
                     let schedule = Schedule { is_urgent, ..Schedule::IMMEDIATE };
                     call = self.call_coordinators(request, schedule, check).boxed();
                     (probed_at, was_suspended) = (None, false);

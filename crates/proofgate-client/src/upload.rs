@@ -259,6 +259,9 @@ impl BankUpload<'_> {
         is_query: bool,
     ) -> Result<UploadStatus, Status> {
         let (target, mut failure_count) = (self.endpoints.lock()[&node].clone(), 0);
+        if is_query {
+            (self.session.0.client.back_off_unless_connected(&target)).await;
+        }
         loop {
             let (started_at, status_time) = (Instant::now(), self.record.lock().updated_at);
             let result = self.call_once(&target, is_query).await;

@@ -21,9 +21,9 @@ use proofgate_core::{
     retention::Retentions,
     state::Exclusions,
     timeouts::{
-        HEARTBEAT_INTERVAL, NODE_LOST_TIMEOUT, QUIET_POLL_INTERVAL, QUIET_TICK_INTERVAL,
-        RETRY_DELAY, ROUND_TRIP_WINDOW, RoundTripFilter, SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY,
-        STALL_ALARM_TIMEOUT, STATE_LAG_TIMEOUT, Timeouts,
+        HEARTBEAT_INTERVAL, HEARTBEAT_TIMEOUT, NODE_LOST_TIMEOUT, QUIET_POLL_INTERVAL,
+        QUIET_TICK_INTERVAL, RETRY_DELAY, ROUND_TRIP_WINDOW, RoundTripFilter,
+        SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY, STALL_ALARM_TIMEOUT, STATE_LAG_TIMEOUT, Timeouts,
     },
 };
 use proofgate_proto::get_endpoint;
@@ -38,7 +38,7 @@ pub(crate) use self::rounds::CurrentRound;
 use crate::{
     node::{Node, check_not_revoked},
     rpc::{Heartbeat, HeartbeatResponse, IngestLoad},
-    view::View,
+    view::{MAX_SILENCE_ALLOWANCE, View},
 };
 
 /// The least time between heartbeats, however often a fresh view is requested.
@@ -219,7 +219,10 @@ impl LeaderConnection {
                 })
             };
             let timely_count = coordinators.len() - coordinators.iter().filter(is_late).count();
-            if timely_count < Committee::compute_majority(coordinators.len()) {
+            // During an overload, the other coordinators are as late.
+            if timely_count < Committee::compute_majority(coordinators.len())
+                && !self.node.overload.is_present()
+            {
                 return;
             }
         }
@@ -352,7 +355,11 @@ impl LeaderConnection {
         heartbeat: &Heartbeat,
     ) -> Result<(Endpoint, HeartbeatResponse, Duration), Status> {
         let last_error = Mutex::new(Status::unavailable("no coordinator answered"));
-        let call_timeout = self.get_state().view.get_heartbeat_timeout();
+        // Only a view announces an overload, so the first one must not time out.
+        let call_timeout = match self.delays.has_late_answer() {
+            true => HEARTBEAT_TIMEOUT + MAX_SILENCE_ALLOWANCE,
+            false => self.get_state().view.get_heartbeat_timeout(),
+        };
         let call = async |endpoint: Endpoint| {
             let (client, start) = (&self.node.client, Instant::now());
             let result = client.call(&endpoint, heartbeat.clone(), call_timeout);
@@ -394,6 +401,7 @@ impl LeaderConnection {
 
     fn get_search_delay(&self) -> Duration {
         Timeouts::from_round_trip_ms(self.round_trip.lock().get_minimum_ms()).leader_search
+            + self.node.overload.get_hedge_delay()
     }
 
     /// Raises an alarm if a round is due, and no leader has answered for a while or since this node's start.
@@ -447,6 +455,7 @@ impl LeaderConnection {
         }
         let view = response.view;
         *self.node.monitor.registry.lock() = view.registry.clone();
+        self.node.overload.set_present(view.is_overloaded);
         let own = self.node.principal;
         for (flag, value) in [
             (&self.is_slow, view.is_slow_minority(own)),

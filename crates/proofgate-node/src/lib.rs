@@ -16,6 +16,7 @@ mod link_probe;
 mod longest_duration;
 mod monitor;
 mod node;
+mod overload;
 mod peer_limiter;
 mod placement;
 mod raft;

@@ -22,7 +22,7 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::{NodeConfig, monitor::Monitor};
+use crate::{NodeConfig, monitor::Monitor, overload::CoordinatorOverload};
 
 /// Hashing this much takes about 50 µs.
 const MAX_INLINE_WORK_BYTES: usize = 128 << 10;
@@ -43,6 +43,7 @@ pub(crate) struct Node {
     pub sum_client: Client,
     pub relays: Relays,
     pub monitor: Arc<Monitor>,
+    pub overload: Arc<CoordinatorOverload>,
     /// Set by the handler of SIGTERM and SIGINT itself, before any task has woken up.
     pub has_stop_signal: Arc<AtomicBool>,
 }
@@ -89,6 +90,7 @@ impl Node {
             sum_client,
             relays,
             monitor,
+            overload: Arc::default(),
             has_stop_signal: Arc::default(),
         }))
     }
@@ -108,6 +110,7 @@ impl Node {
             consortium: self.consortium.to_task(task),
             identity: self.identity.clone(),
             principal: self.principal,
+            overload: self.overload.clone(),
             incarnation: self.incarnation,
             revoked_coordinators: self.revoked_coordinators.clone(),
             client: self.client.to_task(Some(task)),

@@ -17,6 +17,8 @@ use proofgate_core::{
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Endpoint;
 
+pub(crate) const MAX_SILENCE_ALLOWANCE: Duration = HEARTBEAT_TIMEOUT.saturating_mul(2);
+
 /// What the leader knows. It guides placement, and never decides an outcome or deletes anything.
 #[derive(Clone, Debug, Default)]
 pub struct View {
@@ -28,6 +30,8 @@ pub struct View {
     pub tasks: BTreeMap<TaskId, TaskView>,
     /// Whether every deadline is far, and no submission is in progress. Nodes then send fewer messages.
     pub is_quiet: bool,
+    /// Whether many banks saturate the coordinators' CPUs. Nodes then send larger batches, and wait longer for answers.
+    pub is_overloaded: bool,
     /// The key and the site of every node.
     pub registry: Arc<NodeRegistry>,
     /// The ingest roles.
@@ -220,7 +224,12 @@ impl View {
 
     /// Returns the time by which queues may lengthen any silence. It is limited, so that no node can hide a failure for long.
     pub(crate) fn get_silence_allowance(&self) -> Duration {
-        Duration::from_millis(self.queueing_delay_ms.into()).min(HEARTBEAT_TIMEOUT) * 2
+        match self.is_overloaded {
+            // The leader's queue is then far longer than the median.
+            true => MAX_SILENCE_ALLOWANCE,
+            false => (Duration::from_millis(self.queueing_delay_ms.into()) * 2)
+                .min(MAX_SILENCE_ALLOWANCE),
+        }
     }
 
     /// Returns the timeout of a heartbeat or a poll. A view is stale once it is this old.

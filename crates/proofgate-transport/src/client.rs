@@ -282,6 +282,20 @@ impl Client {
             .unwrap_or_else(|| *self.dial_options.round_trip.lock())
     }
 
+    /// Returns the time by which a hedge should be delayed, since a server has just queued a handshake of this client. A late
+    /// answer may be an outage of the client's own link, but a queue is an overload, to which each hedge adds.
+    pub fn get_overload_backoff(&self) -> Duration {
+        self.dial_options.server_wait.get_backoff()
+    }
+
+    /// Sleeps for [`Self::get_overload_backoff`] if a call to `endpoint` needs a handshake.
+    pub async fn back_off_unless_connected(&self, endpoint: &Endpoint) {
+        let (backoff, connection) = (self.get_overload_backoff(), self.find_connection(endpoint));
+        if !backoff.is_zero() && !connection.is_some_and(|it| it.activity.is_usable()) {
+            tokio::time::sleep(backoff).await;
+        }
+    }
+
     /// Returns the shortest round trip that the connection to `endpoint` has shown, if there is one.
     pub fn find_min_round_trip(&self, endpoint: &Endpoint) -> Option<Duration> {
         Some(*self.find_connection(endpoint)?.min_round_trip.lock())
@@ -386,7 +400,7 @@ impl Client {
             }
         }
         let (identity, target) = (self.identity.clone(), endpoint.clone());
-        let server_wait = Arc::<ServerWait>::default();
+        let server_wait = Arc::new(self.dial_options.server_wait.create_attempt());
         let options = DialOptions {
             server_wait: server_wait.clone(),
             ..self.dial_options.clone()

@@ -2,6 +2,7 @@
 //!
 //! The ClientHello of every socket is read at once, which costs little. A node announces itself there, and its handshake runs
 //! at once too. The others wait for their turn in order of arrival, so a burst of banks never delays a connection between nodes.
+//! A turn first passes through the queues of the threads that serve connections, so new connections get only the CPU time that those leave.
 
 use std::{
     future::poll_fn,
@@ -20,7 +21,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     runtime::Handle,
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
-    task::JoinSet,
+    task::{JoinSet, yield_now},
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
 };
 use tokio_rustls::{LazyConfigAcceptor, StartHandshake};
@@ -71,6 +72,8 @@ pub(crate) struct HandshakeScheduler {
     /// one finish first. Otherwise all would advance together, and expire together.
     pub turns: Arc<Semaphore>,
     pub queue_runtime: Handle,
+    /// Returns the runtimes whose queued tasks precede the next handshake.
+    pub list_prior_runtimes: Box<dyn Fn() -> [Handle; 2] + Send + Sync>,
     pub counts: Arc<HandshakeCounts>,
     pub saturated: Notify,
 }
@@ -85,6 +88,17 @@ struct Handshake {
 }
 
 impl HandshakeScheduler {
+    /// Without the wait for the other runtimes, a handshake would overtake a late answer, and the bank would replace its
+    /// working connection. Every hedge would get its connection too, and so add a call to the backlog.
+    async fn acquire_turn(&self) -> Result<OwnedSemaphorePermit, BoxError> {
+        let turn = self.turns.clone().acquire_owned().await?;
+        for runtime in (self.list_prior_runtimes)() {
+            // A task from another thread overtakes those in a worker's queue, until it yields.
+            runtime.spawn(yield_now()).await?;
+        }
+        Ok(turn)
+    }
+
     /// The caller owns `listener`, so that it is closed as soon as the server is dropped.
     pub async fn accept_sockets(self: Arc<Self>, listener: Weak<TcpListener>) {
         let max_handshakes = self.connections.max_handshakes;
@@ -201,7 +215,7 @@ impl Handshake {
         let turn = tokio::select! {
             biased;
             Ok(0) | Err(_) = socket.peek(&mut byte) => return Err("the client has closed the connection".into()),
-            turn = self.scheduler.turns.clone().acquire_owned() => turn?,
+            turn = self.scheduler.acquire_turn() => turn?,
             result = send_records, if offers_protocol(hello, WAIT_PROTOCOL) => return result,
         };
         self.started_at += queued_at.elapsed();

@@ -123,7 +123,8 @@ impl ConnectionHandle<'_> {
         activity.request_ping();
         let (start, raised) = (Instant::now(), *self.client.ping_timeout.lock());
         let ping_timeout = (raised.filter(|it| start < it.1)).map_or(PING_TIMEOUT, |it| it.0);
-        sleep(ping_timeout + 2 * self.get_round_trip()).await;
+        sleep(ping_timeout.max(self.client.get_overload_backoff()) + 2 * self.get_round_trip())
+            .await;
         let has_answered = || activity.count_responses() != response_count;
         if has_answered() {
             return false;

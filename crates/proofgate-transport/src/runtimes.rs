@@ -5,10 +5,12 @@
 //! Each thread for banks has a runtime of its own. A connection and its calls then stay on one thread, which
 //! receives, hashes and forwards an upload without a wake-up of another.
 
+use proofgate_core::Role;
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 
-/// Under a CPU shortage, a handshake thread gets a third of the share of the other threads.
-const HANDSHAKE_NICENESS: i32 = 5;
+/// Under a CPU shortage, a thread with this much more niceness gets a third of the share of the other threads.
+const NICENESS_STEP: i32 = 5;
 
 /// Banks bring more work than nodes, and their idle threads cost no wake-ups.
 const THREADS_PER_WORKER: usize = 2;
@@ -34,10 +36,18 @@ pub(crate) fn count_bank_threads() -> usize {
 }
 
 impl Runtimes {
-    pub fn start() -> (Self, RuntimeGuard) {
+    /// Every receipt waits for the leader's runtime, so a coordinator's threads for banks have a lower priority.
+    pub fn start(role: Role) -> (Self, RuntimeGuard) {
         let nodes = Handle::current();
         let thread_count = count_bank_threads();
-        let start_runtime = |name: &str, worker_count, on_thread_start: fn()| {
+        let start_runtime = |name: &str, worker_count, step_count: i32| {
+            let niceness = getpriority_process(None).unwrap_or(0) + step_count * NICENESS_STEP;
+            let on_thread_start = move || {
+                // Only on Linux does this leave the other threads alone.
+                if cfg!(target_os = "linux") {
+                    _ = setpriority_process(None, niceness);
+                }
+            };
             let runtime = Builder::new_multi_thread()
                 .worker_threads(worker_count)
                 .thread_name(name)
@@ -46,15 +56,11 @@ impl Runtimes {
                 .build();
             runtime.expect("cannot start the server's threads")
         };
+        let step_count = i32::from(role == Role::Coordinator);
         let mut banks =
-            Vec::from_iter((0..thread_count).map(|_| start_runtime("bank-server", 1, || {})));
-        let handshakes = start_runtime("handshake", thread_count, || {
-            // Only on Linux does this leave the other threads alone.
-            if cfg!(target_os = "linux") {
-                _ = rustix::process::nice(HANDSHAKE_NICENESS);
-            }
-        });
-        let acceptor = start_runtime("acceptor", 1, || {});
+            Vec::from_iter((0..thread_count).map(|_| start_runtime("bank-server", 1, step_count)));
+        let handshakes = start_runtime("handshake", thread_count, 1);
+        let acceptor = start_runtime("acceptor", 1, 0);
         let runtimes = Self {
             acceptor: acceptor.handle().clone(),
             nodes,

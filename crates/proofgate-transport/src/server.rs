@@ -82,7 +82,7 @@ pub fn serve(
     limits: BankLimits,
     authorizer: Authorizer,
 ) -> impl Future<Output = ()> {
-    let (runtimes, guard) = Runtimes::start();
+    let (runtimes, guard) = Runtimes::start(identity.get_principal().role);
     let server = Arc::new(Server {
         identity,
         router,
@@ -112,7 +112,11 @@ pub fn serve(
         )
     };
     let acceptor = runtimes.acceptor.clone();
+    let (nodes, banks) = (runtimes.nodes.clone(), runtimes.banks.clone());
     let scheduler = Arc::new(HandshakeScheduler {
+        list_prior_runtimes: Box::new(move || {
+            [&nodes, &banks[rand::random_range(..banks.len())]].map(Handle::clone)
+        }),
         connections: server.connections.clone(),
         turns,
         queue_runtime: runtimes.handshakes.clone(),

@@ -2,12 +2,12 @@
 //!
 //! A client cannot tell a queued handshake from a lost one, and would replace it by another at the end of the queue. So the
 //! server sends a record at growing intervals, which the client removes before TLS sees it. It is not authenticated, and only
-//! keeps one attempt open: calls still time out, and are still hedged to other nodes.
+//! keeps one attempt open and delays the client's hedges by a few seconds: calls still time out, and still go to other nodes.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use proofgate_core::timeouts::STALL_TIMEOUT;
+use proofgate_core::{flow::MAX_STATUS_INTERVAL, timeouts::STALL_TIMEOUT};
 use tokio::time::{Instant, sleep_until};
 
 /// The ALPN name with which a client asks for [`WAIT_RECORD`]. No server selects it.
@@ -20,20 +20,39 @@ pub(crate) fn compute_record_interval(duration: Duration) -> Duration {
     duration.max(STALL_TIMEOUT / 4)
 }
 
-/// The records that one attempt to connect has received: the time of the first, and that at which the next is overdue.
+/// The records that one attempt to connect has received.
 #[derive(Default)]
-pub(crate) struct ServerWait(Mutex<Option<(Instant, Instant)>>);
+pub(crate) struct ServerWait {
+    /// The time of the first, and that at which the next is overdue.
+    times: Mutex<Option<(Instant, Instant)>>,
+    /// The end of the backoff, which all attempts of a client share.
+    backoff_end: Arc<Mutex<Option<Instant>>>,
+}
 
 impl ServerWait {
+    /// Returns the state of a further attempt of the same client.
+    pub fn create_attempt(&self) -> Self {
+        Self {
+            times: Mutex::default(),
+            backoff_end: self.backoff_end.clone(),
+        }
+    }
+
+    pub fn get_backoff(&self) -> Duration {
+        (self.backoff_end.lock()).map_or(Duration::ZERO, |end| end - Instant::now())
+    }
+
     pub fn record_wait(&self) {
-        let (times, now) = (&mut *self.0.lock(), Instant::now());
+        let (times, now) = (&mut *self.times.lock(), Instant::now());
         let start = times.map_or(now, |it| it.0);
         let interval = compute_record_interval(now - start);
         *times = Some((start, now + 2 * (interval + STALL_TIMEOUT)));
+        let end = &mut *self.backoff_end.lock();
+        *end = (*end).max(Some(now + (4 * interval).min(MAX_STATUS_INTERVAL)));
     }
 
     fn find_end(&self) -> Option<Instant> {
-        (self.0.lock().map(|it| it.1)).filter(|&end| Instant::now() < end)
+        (self.times.lock().map(|it| it.1)).filter(|&end| Instant::now() < end)
     }
 
     pub fn is_waiting(&self) -> bool {

@@ -37,7 +37,7 @@ pub(super) struct BodyWait {
     /// Each lease, with the holders in the log, all of which are lost.
     bodies: BTreeMap<SubmissionId, (Lease, Vec<Holder>)>,
     time_since_deadline: Duration,
-    /// The time since the deadline without outages, by which the pauses for an overload are limited.
+    /// The time since the extended deadline without outages, by which the pauses for an overload are limited.
     working_time: Duration,
     /// The time for which the holders' silence may still be due to an outage of the leader itself.
     remaining_recovery_time: Duration,
@@ -55,9 +55,14 @@ impl BodyWait {
     /// Records that the leader was paused, cut off or elected, and so has missed heartbeats. No further
     /// body counts as lost until its holders have had the time to reach this leader.
     pub fn record_leader_outage(&mut self, lacks_majority: bool) {
-        if lacks_majority || self.working_time < MAX_BACKLOG_PAUSE {
+        if lacks_majority || self.may_pause() {
             self.remaining_recovery_time = NODE_LOST_TIMEOUT;
         }
+    }
+
+    /// Returns whether an overload still delays the round.
+    pub fn may_pause(&self) -> bool {
+        self.working_time < MAX_BACKLOG_PAUSE
     }
 
     /// Advances the leases by one tick.
@@ -71,9 +76,10 @@ impl BodyWait {
         let (elapsed, is_closed) = (interval.elapsed, round.phase != Phase::Open);
         let is_outage = interval.is_outage || !health.can_store_bodies;
         self.time_since_deadline += elapsed * u32::from(is_closed);
-        self.working_time += elapsed * u32::from(is_closed && !is_outage);
+        let is_due = is_closed || round.clock.get_remaining_ms() == 0;
+        self.working_time += elapsed * u32::from(is_due && !is_outage);
         self.remaining_recovery_time = self.remaining_recovery_time.saturating_sub(elapsed);
-        let may_pause = self.working_time < MAX_BACKLOG_PAUSE;
+        let may_pause = self.may_pause();
         // A queued upload is listed, so its bank is heard. Only a queue of connections can hide a bank.
         let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
         let is_delayed = self.detect_congestion(round)

@@ -12,7 +12,7 @@ use super::{ClusterHealth, RoundAlarm};
 use crate::{
     Principal,
     state::{ExtensionCause, Round},
-    timeouts::{NODE_LOST_TIMEOUT, STALL_TIMEOUT},
+    timeouts::{NODE_LOST_TIMEOUT, STALL_ALARM_TIMEOUT, STALL_TIMEOUT},
 };
 
 /// A coordinator's answer to the request to log the headers that it has received.
@@ -35,6 +35,10 @@ pub(super) struct DeadlineGuard {
     slow_time: BTreeMap<Principal, Duration>,
     /// The coordinators that did not confirm their latest flush.
     unconfirmed: BTreeMap<Principal, ExtensionCause>,
+    /// The numbers of headers and of pending submissions in the log.
+    progress: (u32, u32),
+    /// The time for which they have not changed, without outages.
+    idle_time: Duration,
 }
 
 pub(super) fn list_coordinators(round: &Round) -> impl Iterator<Item = Principal> {
@@ -45,12 +49,18 @@ pub(super) fn list_coordinators(round: &Round) -> impl Iterator<Item = Principal
         .map(|member| member.id.into())
 }
 
+fn count_headers(round: &Round) -> u32 {
+    let refused_count: u32 = round.ledger.get_refusal_counts().values().sum();
+    round.ledger.get_accepted_count() + round.ledger.get_pending_count() + refused_count
+}
+
 /// Returns the alarm for a round that would be aborted if it closed now, although its roster is large enough.
 /// Banks that cannot reach the coordinators look like absent ones, and waiting for them delays no model.
 pub(super) fn find_missing_headers(round: &Round) -> Option<RoundAlarm> {
-    let (ledger, required_count) = (&round.ledger, round.announcement.statement.min_participants);
-    let refused_count: u32 = ledger.get_refusal_counts().values().sum();
-    let header_count = ledger.get_accepted_count() + ledger.get_pending_count() + refused_count;
+    let (header_count, required_count) = (
+        count_headers(round),
+        round.announcement.statement.min_participants,
+    );
     let is_missing = header_count < required_count && required_count <= round.get_bank_count();
     is_missing.then_some(RoundAlarm::HeadersMissing {
         header_count,
@@ -59,6 +69,21 @@ pub(super) fn find_missing_headers(round: &Round) -> Option<RoundAlarm> {
 }
 
 impl DeadlineGuard {
+    /// Records the submissions after a tick in which the service has worked for `elapsed`.
+    pub fn observe_progress(&mut self, round: &Round, elapsed: Duration) {
+        let progress = (count_headers(round), round.ledger.get_pending_count());
+        self.idle_time = match std::mem::replace(&mut self.progress, progress) == progress {
+            true => self.idle_time + elapsed,
+            false => Duration::ZERO,
+        };
+    }
+
+    /// Returns whether the service has recently logged or decided a submission. Only enrolled banks have any, and
+    /// each has few, so a flood or a false report of an overload is no progress.
+    pub fn has_progress(&self) -> bool {
+        self.idle_time < STALL_ALARM_TIMEOUT
+    }
+
     /// Records the heartbeats of a tick of length `elapsed`, and returns whether a majority is impaired.
     pub fn observe_overload(
         &mut self,
@@ -83,6 +108,8 @@ impl DeadlineGuard {
         self.last_overload_at
             .extend(overloaded.iter().map(|&node| (node, now)));
         if !overloaded.is_empty() && self.is_majority_impaired(round, health, now) {
+            // In a general overload, each coordinator is in a minority at times.
+            self.minority_overload_time.clear();
             return true;
         }
         for coordinator in overloaded {

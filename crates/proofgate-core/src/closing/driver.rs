@@ -27,7 +27,7 @@ pub struct RoundDriver {
     has_seen_outage: bool,
     /// Set from the creation of the tick that ends an outage until its commit has returned.
     is_recovering: bool,
-    /// One recovery window after the latest outage. The extensions in the log are limited, and this is not.
+    /// One recovery window after the latest outage, or overload with progress. The extensions in the log are limited, and this is not.
     earliest_deadline: Duration,
     /// The tick that reaches the deadline, while the coordinators flush their headers.
     deadline_tick: Option<Tick>,
@@ -124,13 +124,14 @@ impl RoundDriver {
         }
         if let (DriverEvent::Flushed(replies), Some(tick)) = (event, self.deadline_tick.take()) {
             let cause = self.deadline.evaluate_flush(round, health, &replies, now);
+            let is_held = cause == Some(ExtensionCause::Overload) && self.hold_deadline(round, now);
             let tick = Tick {
                 extension_cause: (find_missing_headers(round).map(|_| ExtensionCause::Overload))
                     .or(cause),
                 ..tick
             };
             // If the tick extends the round, the deadline that follows it is ignored.
-            return commit_tick(tick, !self.has_seen_outage);
+            return commit_tick(tick, !self.has_seen_outage && !is_held);
         }
         let is_open = round.phase == Phase::Open;
         if !is_open && !std::mem::replace(&mut self.are_bodies_evaluated, true) {
@@ -168,8 +169,17 @@ impl RoundDriver {
             self.deadline_tick = Some(tick);
             return DriverAction::FlushHeaders(self.deadline.list_flush_targets(round, health));
         }
-        // Banks can cause an overload, so it keeps the round open only until the extensions reach their limit.
         commit_tick(tick, is_deadline)
+    }
+
+    /// Keeps the round open beyond the limit of its extensions, if the overloaded coordinators are working through banks'
+    /// submissions. Returns whether it did. Anyone can cause an overload, so that alone is not enough.
+    fn hold_deadline(&mut self, round: &Round, now: Duration) -> bool {
+        let is_held = self.deadline.has_progress() && self.bodies.may_pause();
+        if is_held {
+            self.earliest_deadline = now + round.settings.recovery_window;
+        }
+        is_held
     }
 
     /// Sets the pending submissions that wait for a fold. Only the reported waits depend on them.
@@ -202,6 +212,10 @@ impl RoundDriver {
         let is_overloaded =
             self.deadline
                 .observe_overload(round, health, (now, elapsed), &mut self.alarms);
+        (self.deadline).observe_progress(round, elapsed * u32::from(!self.is_recovering));
+        if is_overloaded {
+            self.hold_deadline(round, self.last_tick_at);
+        }
         let interval = Interval {
             elapsed,
             is_outage: self.is_recovering,
@@ -212,7 +226,7 @@ impl RoundDriver {
             .advance(round, health, interval, &mut self.alarms);
         self.are_bodies_evaluated = false;
         self.is_service_slow = interval.is_outage || interval.is_late || interval.is_overloaded;
-        self.detect_stall(round, interval);
+        self.detect_stall(round, health, interval);
         let extension_cause = if is_new_term || has_seen_outage {
             Some(ExtensionCause::NewTerm)
         } else {
@@ -229,12 +243,14 @@ impl RoundDriver {
         }
     }
 
-    fn detect_stall(&mut self, round: &Round, interval: Interval) {
+    fn detect_stall(&mut self, round: &Round, health: &ClusterHealth, interval: Interval) {
         if round.phase == Phase::Open {
             let extension_ms = round.clock.get_extension_ms();
             let is_long = Duration::from_millis(extension_ms) > round.settings.recovery_window * 2;
-            let overload =
-                (interval.is_overloaded).then_some(RoundAlarm::DeadlineExtended { extension_ms });
+            let overload = (interval.is_overloaded).then(|| RoundAlarm::DeadlineExtended {
+                extension_ms,
+                lacks_cpu: health.list_live_nodes().any(|it| it.has_late_threads),
+            });
             let alarm = overload.or(find_missing_headers(round));
             if let Some(alarm) = alarm.filter(|_| is_long && !self.has_reported_extension) {
                 self.has_reported_extension = true;

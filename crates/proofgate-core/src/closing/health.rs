@@ -32,6 +32,8 @@ pub struct NodeHealth {
     pub silence: Duration,
     /// Whether banks' connections or headers wait for the node.
     pub is_overloaded: bool,
+    /// Whether it is a coordinator whose CPU has recently kept banks waiting.
+    pub has_late_threads: bool,
     /// What the failure detector has concluded.
     pub capabilities: Capabilities,
     /// Whether uploads wait for the service.
@@ -138,11 +140,14 @@ impl ClusterHealth {
         overloaded.len() > healthy.len()
     }
 
-    /// Returns whether `node` has a backlog, or went silent so recently that banks may still wait for it.
+    /// Returns whether `node` has a backlog, or went silent so recently that banks may still wait for it. The uploads that
+    /// wait for the threads of an overloaded target are in no backlog yet, and the other nodes tell their banks to stay.
     pub(super) fn may_delay_uploads(&self, node: &NodeHealth) -> bool {
         !node.refuses_uploads()
             && !self.is_lost(node.node)
-            && (node.is_backlogged || self.is_suspect(node.node))
+            && (node.is_backlogged
+                || (node.is_overloaded && node.is_upload_target)
+                || self.is_suspect(node.node))
     }
 
     /// Returns whether a node may delay a body for which `is_missing` holds. A slow node outside the placement

@@ -98,6 +98,8 @@ pub enum RoundAlarm {
     DeadlineExtended {
         /// The sum of the extensions.
         extension_ms: u64,
+        /// Whether headers wait for the coordinators' threads, and not for the log.
+        lacks_cpu: bool,
     },
     /// The deadline has been extended as long, since too few banks have sent a header.
     HeadersMissing {
@@ -254,9 +256,13 @@ impl fmt::Display for RoundAlarm {
             Self::SlowCoordinator { coordinator } => {
                 write!(formatter, "{coordinator} is slow to take banks' headers")
             }
-            Self::DeadlineExtended { extension_ms } => write!(
+            Self::DeadlineExtended {
+                extension_ms,
+                lacks_cpu,
+            } => write!(
                 formatter,
-                "an overload of the coordinators has extended the deadline by {extension_ms} ms"
+                "an overload of the coordinators has extended the deadline by {extension_ms} ms; headers wait for a saturated resource, the {} of these nodes",
+                if *lacks_cpu { "CPUs" } else { "disks or links" }
             ),
             Self::HeadersMissing {
                 header_count,

@@ -278,7 +278,84 @@ fn backlog_of_a_slow_node_pauses_the_window_only_if_a_missing_body_may_need_the_
     }
 }
 
-/// Banks can cause an overload, so a wait without limit would let them hold every round.
+/// The extensions end at twice the duration. From then on, a submission advances every 9 s.
+#[test]
+fn overloaded_round_stays_open_while_submissions_advance() {
+    let (mut cluster, mut leader) = start_round();
+    for node in &mut leader.health.nodes {
+        (node.is_overloaded, node.has_late_threads) = (true, true);
+    }
+    leader.run_for(&mut cluster, 2 * DEADLINE_MS - 1_000);
+    for bank in 2..4 {
+        let (proof, submission) = cluster.prepare(bank, proofs::ProofKind::Valid(0));
+        assert_eq!(cluster.submit(&submission), None);
+        leader.run_for(&mut cluster, 9_000);
+        cluster.store(&submission);
+        cluster.decide(proof, &submission);
+        if bank == 2 {
+            leader.run_for(&mut cluster, 9_000);
+        }
+    }
+    let last_progress_ms = leader.now.as_millis() as u64;
+    let closed_at_ms = leader.run_until(&mut cluster, |_, it| it.get_round().phase != Phase::Open);
+    let waited_ms = closed_at_ms - last_progress_ms;
+    assert!((10_000..11_500).contains(&waited_ms), "{waited_ms} ms");
+    let message = leader.alarms[0].to_string();
+    assert!(message.ends_with("the CPUs of these nodes"), "{message}");
+}
+
+/// Hostile banks keep the coordinators overloaded, and log a header every 9 s. None sends a body.
+#[test]
+fn overload_delays_the_deadline_and_the_bodies_by_ten_minutes_in_all() {
+    let mut cluster = Cluster::create_empty();
+    let settings = RoundSettings {
+        duration: Duration::from_millis(DEADLINE_MS),
+        ..create_settings()
+    };
+    for operation in list_setup_operations(settings, 100) {
+        cluster.operate(operation).unwrap();
+    }
+    cluster.advance();
+    let (template, mut leader) = (cluster.prepare_valid(0), TestLeader::new(&cluster));
+    (leader.health.nodes.iter_mut()).for_each(|node| node.is_overloaded = true);
+    let mut banks = (0..100).map(BankId).peekable();
+    let closed_at_ms = leader.run_until(&mut cluster, |leader, cluster| {
+        if let Some(bank) = banks.next_if(|it| leader.now.as_secs() >= u64::from(it.0) * 9) {
+            let key = derive_key(bank, 0);
+            let mut submission = alter_header(&template, &key, |header| header.bank = bank);
+            let commitment = Commitment {
+                bank,
+                ..template.commitment.statement.clone()
+            };
+            submission.commitment = BankSigned::sign(commitment, &key).into();
+            cluster.submit(&submission);
+        }
+        cluster.get_round().phase != Phase::Open
+    });
+    let expected_ms = 2 * DEADLINE_MS + MAX_BACKLOG_PAUSE.as_millis() as u64;
+    assert!(closed_at_ms.abs_diff(expected_ms) < 1_500, "{closed_at_ms}");
+    let ended_at_ms = leader.run_until(&mut cluster, |_, it| {
+        it.get_round().ledger.get_pending_count() == 0
+    });
+    assert!(ended_at_ms < closed_at_ms + 5_000, "{ended_at_ms}");
+}
+
+/// Its banks are told to wait for the node, although their uploads have not reached its queue.
+#[test]
+fn overloaded_upload_target_pauses_the_window_of_a_bank_that_polls() {
+    for (is_upload_target, is_awaited) in [(true, true), (false, false)] {
+        let (mut cluster, mut leader) = start_round();
+        let submission = cluster.prepare_valid(2);
+        cluster.submit(&submission);
+        record_poll(&mut leader, &submission);
+        let node = leader.get_node(get_ingest(1));
+        (node.is_overloaded, node.is_upload_target) = (true, is_upload_target);
+        leader.run_for(&mut cluster, 3 * DEADLINE_MS);
+        assert_eq!(cluster.get_outcome(&submission).is_none(), is_awaited);
+    }
+}
+
+/// Outsiders can cause an overload, so a wait without any submission's progress would let them hold every round.
 #[test]
 #[should_panic(expected = "known issue: a round closes while its coordinators are overloaded")]
 fn known_issue_round_stays_open_for_the_whole_of_an_overload() {

@@ -13,6 +13,7 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         incarnation: 0,
         silence: Duration::ZERO,
         is_overloaded: false,
+        has_late_threads: false,
         capabilities: detector::Capabilities::default(),
         is_backlogged: false,
         is_upload_target: true,

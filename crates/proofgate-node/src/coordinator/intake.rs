@@ -12,7 +12,7 @@ use proofgate_proto::{
     upload::EAGER_BYTES,
 };
 use proofgate_transport::{Endpoint, Peer, Router, Status};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{
     enrollment::{has_former_key, is_enrolled},
@@ -81,11 +81,16 @@ async fn handle_submit(
     if !is_poll {
         return answer.await;
     }
-    tokio::select! {
+    let result = tokio::select! {
         biased;
         result = leader_connection.run_unless_slow(answer) => result,
         () = leader_connection.wait_until_answers_are_late() => Err(to_retry("no majority answers this coordinator in time")),
+    };
+    if result.is_err() && intake.node.overload.is_present() {
+        // The bank answers an error with calls to every coordinator.
+        sleep(intake.node.overload.get_hedge_delay()).await;
     }
+    result
 }
 
 async fn answer_submit(intake: &Intake, peer: Peer, submit: Submit) -> Result<Progress, Status> {

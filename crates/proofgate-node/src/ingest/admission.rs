@@ -5,12 +5,13 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream};
 use proofgate_core::{
     detector::{Cause, Health},
     state::{Attempt, AttemptStatus, ClusterState, Holder, Round},
     timeouts::{RETRY_DELAY, STATE_LAG_TIMEOUT},
 };
-use proofgate_transport::{Status, call_hedged};
+use proofgate_transport::{Status, run_hedged};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -59,7 +60,12 @@ pub(crate) async fn check_admission(
             }
         }
     };
-    if let Ok(admission) = timeout(STATE_LAG_TIMEOUT, wait_for_header).await {
+    if let Ok(admission) = timeout(
+        STATE_LAG_TIMEOUT + replica.node.overload.get_hedge_delay(),
+        wait_for_header,
+    )
+    .await
+    {
         return Ok(admission);
     }
     // The sender takes `NotLogged` as final, so a coordinator whose log is stuck must fail instead.
@@ -127,7 +133,10 @@ impl Ingest {
                     Status::unavailable(format!("cannot read the log: {}", status.message()))
                 }
             };
-            if start.elapsed() >= self.get_leader_change_timeout() {
+            // The header may be queued at a coordinator, and the bank would send a small body again.
+            if start.elapsed() >= self.get_leader_change_timeout()
+                && !self.node.overload.is_present()
+            {
                 return Err(status);
             }
         }
@@ -148,6 +157,15 @@ impl Ingest {
             (self.node.client).call(endpoint, request.clone(), self.get_leader_change_timeout())
         };
         let attempts: Vec<_> = coordinators.iter().map(call).collect();
-        Ok(call_hedged(attempts, 1, HEDGE_DELAY).await?.remove(0))
+        // An overloaded coordinator waits longer for the header, and then answers late.
+        let wait_for_hedge = async |()| {
+            sleep(HEDGE_DELAY).await;
+            sleep(2 * self.node.overload.get_hedge_delay()).await;
+        };
+        Ok(
+            run_hedged(attempts, 1, stream::repeat(()).then(wait_for_hedge))
+                .await?
+                .remove(0),
+        )
     }
 }

@@ -1,9 +1,6 @@
 //! Takes the bodies that banks have uploaded to this node into the log, in batches with their evidence.
 
-use std::{
-    sync::{Arc, Weak},
-    time::Instant,
-};
+use std::{sync::Arc, time::Instant};
 
 use parking_lot::Mutex;
 use proofgate_core::{
@@ -55,13 +52,14 @@ struct RoundBatches {
 }
 
 fn start_step<T: Send + 'static, R: Clone + Send + 'static, F>(
-    ingest: Weak<Ingest>,
+    ingest: &Arc<Ingest>,
     round: RoundId,
     process: fn(Arc<Ingest>, CurrentRound, Vec<T>) -> F,
 ) -> Batcher<T, R>
 where
     F: Future<Output = Result<R, Status>> + Send + 'static,
 {
+    let (overload, ingest) = (ingest.node.overload.clone(), Arc::downgrade(ingest));
     let run_batch = move |items| {
         let ingest = ingest.upgrade();
         async move {
@@ -72,7 +70,11 @@ where
         }
     };
     let limits = (MAX_BATCH_SUBMISSIONS, PIPELINE_DEPTH);
-    Batcher::start(limits, || BATCH_INTERVAL, run_batch)
+    Batcher::start(
+        limits,
+        move || overload.extend_interval(BATCH_INTERVAL),
+        run_batch,
+    )
 }
 
 fn describe_end(round: RoundId) -> Status {
@@ -120,8 +122,8 @@ impl Ingest {
         let _runtime = self.batches.runtime.enter();
         let start = || {
             Arc::new(RoundBatches {
-                claims: start_step(Arc::downgrade(self), round, Self::check_claims),
-                proposals: start_step(Arc::downgrade(self), round, Self::propose_bodies),
+                claims: start_step(self, round, Self::check_claims),
+                proposals: start_step(self, round, Self::propose_bodies),
             })
         };
         let batches = self

@@ -153,7 +153,9 @@ impl Ingest {
         is_copy: bool,
     ) -> Option<SiteVerdict> {
         let timeouts = self.leader_connection.get_state().view.get_timeouts();
-        let limit = timeouts.compute_verdict_timeout(bodies.get_body_length());
+        // A lease is work for the leader.
+        let limit = timeouts.compute_verdict_timeout(bodies.get_body_length())
+            + self.node.overload.get_hedge_delay();
         let (responder, response) = oneshot::channel();
         let request = Request {
             header,

@@ -75,6 +75,10 @@ impl Transfers {
         Some(self.completions.lock().get(&id)?.1.clone())
     }
 
+    pub fn count_calls(&self) -> usize {
+        self.open.lock().len()
+    }
+
     /// Returns the number of bodies in transit. One transfer of each has memory.
     pub fn count_open(&self) -> u32 {
         let ids: HashSet<_> = self.open.lock().values().map(|it| it.submission).collect();

@@ -36,16 +36,19 @@ pub(super) struct UnreachableNodes {
 }
 
 impl UnreachableNodes {
-    /// Returns whether a node that `upload` names as silent is only busy. It has sent a heartbeat during that silence.
+    /// Returns whether a node that `upload` names as silent is only busy. It has sent a heartbeat during that silence, or
+    /// is up while the coordinators are overloaded, which delays the heartbeats.
     pub fn is_any_busy(&self, upload: &Upload, leader: &LeaderConnection) -> bool {
         let state = leader.get_state();
         let view_age = state.received_at.map_or(STALL_TIMEOUT, |it| it.elapsed());
         let mut nodes =
             (upload.unreachable_nodes.iter()).filter_map(|&it| state.view.find_ingest(it));
         nodes.any(|node| {
+            let silence = view_age + Duration::from_millis(node.silent_ms);
             self.was_busy(node)
                 && state.view.placement.contains(node.endpoint.principal)
-                && view_age + Duration::from_millis(node.silent_ms) < STALL_TIMEOUT * 3 / 4
+                && (silence < STALL_TIMEOUT * 3 / 4
+                    || (state.view.is_overloaded && is_up(node.silent_ms)))
         })
     }
 
@@ -120,7 +123,8 @@ impl Ingest {
             .wait_for_state(ReceivedView::is_fresh)
             .await?;
         let current = state.view.find_live_ingest(node)?;
-        if current.incarnation != suspect.incarnation || self.unreachable_nodes.was_busy(current) {
+        let is_busy = self.unreachable_nodes.was_busy(current) || self.node.overload.is_present();
+        if current.incarnation != suspect.incarnation || is_busy {
             return None;
         }
         let call = (self.node.client).call(&suspect.endpoint, GetBankSilence(bank), CALL_TIMEOUT);

@@ -1,6 +1,12 @@
 //! Receives bodies from banks and from other ingest roles.
 
-use std::{pin::pin, sync::Arc};
+use std::{
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+};
 
 use futures::{FutureExt, TryFutureExt, future};
 use parking_lot::Mutex;
@@ -13,7 +19,7 @@ use proofgate_core::{
 };
 use proofgate_dataplane::body::{Origin, ReceiveError, Received, Receiver, RoundBodies, Transfer};
 use proofgate_proto::upload::{Credit, EAGER_BYTES, STATUS_INTERVAL, Upload, UploadStatus};
-use proofgate_transport::{ChunkReader, Peer, RequestPermit, Status};
+use proofgate_transport::{ChunkReader, InterimSender, Peer, RequestPermit, Status};
 use tokio::{
     sync::watch,
     time::{Instant, timeout},
@@ -21,10 +27,14 @@ use tokio::{
 
 use super::{
     Ingest,
+    heartbeat_limit::MAX_ENTRY_COUNT,
     replication::{CopyPlan, StoredCopy},
     transfers::ListedTransfer,
 };
 use crate::{failpoint, node::to_retry, rpc::AdmitUpload, stage::trace_stage};
+
+/// Up to this many uploads and copies, frequent statuses cost little.
+const MIN_BACKLOG_CALL_COUNT: usize = 125;
 
 /// One upload. It is listed in `Transfers` for as long as it lives.
 struct OpenUpload {
@@ -40,6 +50,8 @@ struct OpenUpload {
     waiting_since: Mutex<Option<Instant>>,
     /// Whether it waits for its admission. The queue then sends its statuses.
     is_queued: watch::Sender<bool>,
+    /// Whether the log lets the node receive the body.
+    is_admitted: AtomicBool,
 }
 
 pub(super) async fn handle_upload(
@@ -62,6 +74,7 @@ pub(super) async fn handle_upload(
         });
     }
     let open = OpenUpload::register(&ingest, peer, upload, &chunks)?;
+    let statuses = chunks.get_interim_sender();
     let receive = Box::pin(open.clone().receive_body(&mut chunks));
     let receive = match open.origin == Origin::Bank && !open.upload.is_query {
         true => (ingest.upload_turns)
@@ -79,7 +92,7 @@ pub(super) async fn handle_upload(
             }
             result
         }
-        status = open.send_statuses() => Err(status),
+        status = open.send_statuses(statuses) => Err(status),
     }
 }
 
@@ -126,20 +139,22 @@ impl OpenUpload {
             transfer,
             waiting_since: Mutex::default(),
             is_queued: watch::Sender::default(),
+            is_admitted: AtomicBool::default(),
         }))
     }
 
     /// Shows the sender that this node can make progress, and returns why the sender should go elsewhere.
-    async fn send_statuses(&self) -> Status {
+    async fn send_statuses(&self, statuses: InterimSender<Upload>) -> Status {
         let (ingest, round) = (&self.ingest, self.upload.header.statement.get_round_id());
         let mut is_left_out = ingest.leader_connection.subscribe_to_left_out();
         let mut is_queued = self.is_queued.subscribe();
+        let (start, mut next_interval) = (Instant::now(), STATUS_INTERVAL);
         loop {
             // A queued upload costs nearly nothing, however many there are.
             let interval = if *is_queued.borrow_and_update() {
                 MAX_STATUS_INTERVAL
             } else {
-                STATUS_INTERVAL
+                std::mem::replace(&mut next_interval, STATUS_INTERVAL)
             };
             tokio::select! {
                 biased;
@@ -154,10 +169,31 @@ impl OpenUpload {
             if let Err(status) = self.check_left_out() {
                 return status;
             }
-            if !self.is_stuck() && !*is_queued.borrow() {
-                self.transfer.send_status();
+            if self.is_stuck() || *is_queued.borrow() {
+                continue;
             }
+            if !self.is_in_backlog() {
+                self.transfer.send_status();
+                continue;
+            }
+            next_interval = start.elapsed().clamp(STATUS_INTERVAL, MAX_STATUS_INTERVAL);
+            statuses.send_response(&UploadStatus::Queued {
+                next_status_ms: next_interval.as_millis() as u32,
+                needs_polls: ingest.transfers.count_calls() > MAX_ENTRY_COUNT / 2,
+                referral: None,
+            });
         }
+    }
+
+    /// Returns whether this is one of many small bodies that wait for the service. Their statuses and their banks' polls
+    /// would cost more than the bodies.
+    fn is_in_backlog(&self) -> bool {
+        let is_waiting = !self.is_admitted.load(Relaxed)
+            || self.transfer.count_received_bytes() == self.upload.length;
+        self.origin == Origin::Bank
+            && self.upload.length <= EAGER_BYTES as u64
+            && is_waiting
+            && self.ingest.transfers.count_calls() > MIN_BACKLOG_CALL_COUNT
     }
 
     /// A node that has left the ring hands over the unfinished uploads whose senders have an alternative.
@@ -183,8 +219,9 @@ impl OpenUpload {
         (self.waiting_since.lock()).is_some_and(|start| start.elapsed() > limit)
             && !self.ingest.transfers.last_success.is_within(limit)
             && !self.ingest.store.is_memory_exhausted()
-            // Without a leader, every other node would wait too.
+            // Without a leader, or with an overloaded one, every other node would wait too.
             && received.is_fresh()
+            && !self.ingest.node.overload.is_present()
     }
 
     /// Stores the body. For a bank's upload, it also logs this node and its partners as the holders.
@@ -223,6 +260,7 @@ impl OpenUpload {
             && self.bank_key.is_none_or(|key| key == header.key)
             && header.verify().is_ok();
         let is_logged = self.admit_body(may_precede_header).await?;
+        self.is_admitted.store(true, Relaxed);
         let upload = self.clone();
         let header_logged = async move { Ok(is_logged || upload.admit_body(false).await?) }
             .boxed()

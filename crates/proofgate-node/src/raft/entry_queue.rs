@@ -14,6 +14,7 @@ use super::forwarder::Forwarder;
 use crate::{
     batcher::{Batcher, PIPELINE_DEPTH},
     failpoint,
+    overload::CoordinatorOverload,
 };
 
 const MAX_ENTRY_PROPOSALS: usize = 64;
@@ -24,7 +25,10 @@ pub(super) const MAX_ENTRY_BYTES: usize = 2 << 20;
 pub(super) type EntryQueue = Batcher<Vec<Command>, u64>;
 
 /// Starts the queue. Every decision passes through it, and it defers the acceptances among them until their fold.
-pub(super) fn start_entry_queue(forwarder: Arc<Forwarder>) -> EntryQueue {
+pub(super) fn start_entry_queue(
+    forwarder: Arc<Forwarder>,
+    overload: Arc<CoordinatorOverload>,
+) -> EntryQueue {
     let (deferring, applied) = (forwarder.applied.clone(), forwarder.applied.clone());
     let defer_acceptances = move |mut command| {
         let mut verify = None;
@@ -45,6 +49,7 @@ pub(super) fn start_entry_queue(forwarder: Arc<Forwarder>) -> EntryQueue {
         ),
         _ => BATCH_INTERVAL / 2,
     };
+    let get_interval = move || overload.extend_interval(get_interval());
     let commit = move |proposals: Vec<Vec<_>>| {
         let commands = proposals.into_iter().flatten().flat_map(&defer_acceptances);
         let commands = SubmissionBatch::merge_commands(commands);

@@ -44,7 +44,7 @@ pub(crate) struct Replica {
     pub applied: Arc<AppliedState>,
     pub(super) raft: Raft,
     pub(super) log: LogStore,
-    pub(super) node: Arc<Node>,
+    pub node: Arc<Node>,
     pub(super) claims: Arc<WriteClaims>,
     pub(super) forwarder: Arc<Forwarder>,
     /// The bytes of each ingest role's batches that are on their way into the log.
@@ -111,7 +111,9 @@ impl Replica {
             (read_forwarder.clone())
                 .run_on_leader(GetReadIndex, |forwarder, _| forwarder.get_read_index())
         };
-        let reads = Batcher::start((usize::MAX, PIPELINE_DEPTH), || READ_INTERVAL, read);
+        let overload = node.overload.clone();
+        let get_interval = move || overload.extend_interval(READ_INTERVAL);
+        let reads = Batcher::start((usize::MAX, PIPELINE_DEPTH), get_interval, read);
         Ok(Self::assemble(
             node,
             forwarder,
@@ -155,7 +157,7 @@ impl Replica {
         (log, claims, network, reads): (LogStore, Arc<WriteClaims>, Network, Arc<Batcher<(), u64>>),
     ) -> Arc<Self> {
         let write_forwarder = forwarder.clone();
-        let entries = Arc::new(start_entry_queue(forwarder.clone()));
+        let entries = Arc::new(start_entry_queue(forwarder.clone(), node.overload.clone()));
         let own_entries = entries.clone();
         let forward = move |proposals: Vec<Vec<_>>| {
             let (request, entries) = (Propose(proposals.concat()), own_entries.clone());
@@ -164,7 +166,9 @@ impl Replica {
             })
         };
         let limits = (MAX_BATCH_PROPOSALS, PIPELINE_DEPTH);
-        let proposals = Batcher::start(limits, || BATCH_INTERVAL / 2, forward);
+        let overload = node.overload.clone();
+        let get_interval = move || overload.extend_interval(BATCH_INTERVAL) / 2;
+        let proposals = Batcher::start(limits, get_interval, forward);
         Arc::new(Self {
             applied: forwarder.applied.clone(),
             raft: forwarder.raft.clone(),

@@ -196,6 +196,7 @@ mod tests {
         );
         blocklist.insert(holder);
         Node {
+            overload: Default::default(),
             has_stop_signal: Default::default(),
             config: Default::default(),
             consortium: Consortium::new(Digest::default(), Vec::new(), Vec::new(), 1),

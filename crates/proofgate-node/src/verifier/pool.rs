@@ -45,7 +45,7 @@ impl ProofPool {
         child: Option<Arc<ChildProcess>>,
         hang_detected: Arc<Notify>,
     ) -> Self {
-        let leader_connection = leader_connection.clone();
+        let (leader_connection, overload) = (leader_connection.clone(), node.overload.clone());
         let get_interval = move || {
             let state = leader_connection.get_state();
             let intervals = state.rounds.values().map(|round| {
@@ -56,7 +56,7 @@ impl ProofPool {
                     Duration::from_millis(round.remaining_ms),
                 )
             });
-            intervals.min().unwrap_or(BATCH_INTERVAL)
+            overload.extend_interval(intervals.min().unwrap_or(BATCH_INTERVAL))
         };
         let (node, running) = (node.clone(), Arc::new(RwLock::new(())));
         let lock = running.clone();

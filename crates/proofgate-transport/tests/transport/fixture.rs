@@ -50,6 +50,8 @@ define_rpc!(Administer() -> () as Empty, &[Role::Operator], 64);
 define_rpc!(Generate(usize) -> Bytes as BytesValue, &Role::ALL, 64);
 define_rpc!(Fail(Option<String>) -> () as Empty, &Role::ALL, 1 << 20);
 define_rpc!(Hang() -> () as Empty, &Role::ALL, 64);
+// Blocks its thread until the test releases `State::thread_lock`.
+define_rpc!(BlockThread() -> () as Empty, &Role::ALL, 64);
 define_rpc!(Unrouted() -> () as Empty, &Role::ALL, 64);
 // Waits until the gate is open, then returns the digest of at most this many chunks.
 define_rpc!(Store(usize) -> Digest as BytesValue, &Role::ALL, 64);
@@ -63,6 +65,7 @@ pub struct State {
     pub upload_results: Mutex<Vec<Result<Digest, Code>>>,
     pub revoked: Mutex<Option<Principal>>,
     pub handshake_turns: std::sync::OnceLock<Arc<tokio::sync::Semaphore>>,
+    pub thread_lock: tokio::sync::RwLock<()>,
     pub bank_task_runtimes: Mutex<Vec<String>>,
 }
 
@@ -241,6 +244,11 @@ pub fn start_server(identity: Identity, address: SocketAddr, limits: BankLimits)
             Err(Status::aborted(message.expect("a message")))
         })
         .route(&state, async |_, _, Hang()| std::future::pending().await)
+        .route(&state, async |state: Arc<State>, _, BlockThread()| {
+            state.started_count.fetch_add(1, Relaxed);
+            drop(futures::executor::block_on(state.thread_lock.read()));
+            Ok(())
+        })
         .route_upload(&state, store_chunks);
     let authorizer_state = state.clone();
     let authorizer: Authorizer =

@@ -157,3 +157,26 @@ async fn banks_and_bulk_connections_take_turns_on_the_runtimes_of_bank_tasks() {
         assert_eq!(indices, [Some(0), Some(1)]);
     }
 }
+
+/// Both threads for banks are blocked.
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn handshake_of_a_bank_waits_for_the_calls_of_connected_banks_and_its_client_backs_off() {
+    let (consortium, server) = start_default_server();
+    let [first, second, third] = [BANK; 3].map(|it| consortium.create_client(it));
+    for client in [&first, &second] {
+        server.call(client, GetPeer()).await.unwrap();
+    }
+    let lock = server.state.thread_lock.write().await;
+    let connect = async {
+        let started_count = &server.state.started_count;
+        wait_until(|| started_count.load(std::sync::atomic::Ordering::Relaxed) == 2).await;
+        assert!(third.get_overload_backoff().is_zero());
+        third.renew_connection(&server.endpoint, TIMEOUT);
+        wait_until(|| !third.get_overload_backoff().is_zero()).await;
+        assert_eq!(third.get_byte_counts().1, 0);
+        drop(lock);
+        server.call(&third, GetPeer()).await
+    };
+    let block_thread = |client| server.call(client, BlockThread());
+    tokio::try_join!(block_thread(&first), block_thread(&second), connect).unwrap();
+}

@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     monitor::ALARM_DURATION,
+    overload::detect_overload,
     view::{IngestView, TaskView, View, is_up},
 };
 
@@ -90,6 +91,18 @@ impl Leader {
         };
         let listed = (pool.nodes.iter())
             .filter(|((node, _), _)| !exclusions.revoked_principals.contains(node));
+        let late_coordinators =
+            listed
+                .clone()
+                .filter_map(|(&(node, _), (silent_since, heartbeat))| {
+                    let is_late = heartbeat.ingest.as_ref()?.has_late_threads
+                        && is_up(get_elapsed_ms(*silent_since));
+                    (is_late && node.role == Role::Coordinator).then_some(node)
+                });
+        view.is_overloaded = detect_overload(
+            state.registry.count_sites(late_coordinators),
+            state.roster.banks.len(),
+        );
         // A coordinator's second entry is that of its fallback verifier.
         let processes = (listed.clone())
             .filter(|((node, kind), _)| *kind == Kind::Ingest || node.role == Role::Verifier);
@@ -122,7 +135,7 @@ impl Leader {
                 node,
                 silence: silent_since.elapsed(),
                 faults: Vec::from_iter(faults.into_iter().filter_map(|it| it.1.then_some(it.0))),
-                has_late_threads: load.is_some_and(|it| it.has_late_threads),
+                has_late_threads: view.is_overloaded || load.is_some_and(|it| it.has_late_threads),
                 poll_delays: &heartbeat.coordinator_delays,
                 copy_delays: load.map_or(&[], |it| &it.copy_delays),
             }
