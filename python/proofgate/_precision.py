@@ -59,7 +59,7 @@ def find_training_dtypes(
     All values of such an array fit the dtype. Constants such as 0.5 do so too, so without
     `declared_dtype` some value must also equal its rounded start, and differ from the exact one, or
     several fractions must need the dtype's whole precision. Fewer of those are refused, and with
-    `refuses_constants` any fraction is.
+    `refuses_constants` any fraction is, unless another array has changed in 32 bits.
     """
     if declared_dtype == "F32":
         return {}
@@ -85,7 +85,11 @@ def find_training_dtypes(
         if is_suspect and not np.array_equal(start, rounded_start):
             unclear_names.append(name)
     dtypes = _select_dtypes(counts)
-    if unclear_names and not dtypes:
+    # One float32 value in 8,192 fits float16, so a scalar proves nothing beside wider changes.
+    wide_names = arrays.keys() - counts["BF16"].keys() - counts["F16"].keys()
+    starts = ((arrays[name], get_start(name)) for name in wide_names)
+    wide_changes = (start is not None and not np.array_equal(it, start) for it, start in starts)
+    if unclear_names and not dtypes and not any(wide_changes):
         raise InvalidTensorError(
             f"all values of {format_names(sorted(set(unclear_names)))} fit 16 bits, but they are"
             " too few to show whether training started from the rounded model; pass training_dtype,"

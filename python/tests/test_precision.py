@@ -55,3 +55,12 @@ def test_a_list_may_mix_layers_of_both_16_bit_dtypes(write_model, dtypes, change
     arrays = [(it + change).float().numpy() for it in network.state_dict().values()]
     expected = ["F16" if it.dtype == torch.half else "BF16" for it in network.parameters()]
     assert [tensor[1] for tensor in model._encode_trained(arrays)] == expected
+
+
+def test_a_scalar_that_fits_16_bits_by_chance_is_accepted_beside_wider_changes(write_model):
+    model = write_model({"weight": np.full(8, 0.3, "f4"), "bias": np.array([0.1], "f4")})
+    weights = {"weight": model["weight"], "bias": np.array([0.2004], "f2").astype("f4")}
+    with pytest.raises(proofgate.InvalidTensorError, match='"bias".*pass training_dtype'):
+        model._encode_trained(weights)
+    weights["weight"] = weights["weight"] + np.float32(0.01)
+    assert {tensor[1] for tensor in model._encode_trained(weights)} == {"F32"}
