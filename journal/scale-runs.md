@@ -42,7 +42,42 @@ The backlog then cost two folds of 12 s, which probably read spilled bodies, and
 
 ## The second runs
 
-Both workloads ran again on `8cf81ef4`. The changes below follow from their logs.
+Both workloads ran again on `8cf81ef4`, once per row, with [the same instruments](where-the-time-goes.md#method) as the real round. The 12,000 banks had sixteen 8-core machines with two `load` processes each. No disk was scanned.
+Every published round had all honest banks and no cheater.
+
+| Round | Condition | Receipt p50, p99, s | Published, s | Turnaround, s | CPU per update, ms | Stolen by the hosts |
+|---|---|--:|--:|--:|--:|--:|
+| 12,000 x 2,000,000 | No failure | 2.0, 4.4 | 2.5 | 5.3 | 232 | 5-10% |
+| | The leader's site is lost | 3.8, 13.3 | 3.7 | 7.0 | 204 | 4-13% |
+| 3,000 x 20,000,000, 4-core coordinators | No failure | 54, 72 | 67.7 | 77.3 | Over 1,300 | 10-15%, and about 35% of one coordinator |
+| | The leader's site is lost | | **Not after 110 s**, when the run was ended | | | The same |
+| The same, with 8-core coordinators | No failure | 13, 31 | 28.4 | 36.8 | 1,205 | 15-20% |
+| | The leader's site is lost | 32, 52 | 38.3 | 46.6 | 1,218 | 14-17% |
+| `bench floor` on those machines, in a round of 130 s | No failure | 5, 49 | 62.4 | 68.4 | | |
+
+That floor is no lower bound: it gives each server an equal share, so its slowest machine decides. By count, a body needs 19.5 s at 25 Mbit/s, and a step 3.5 s, which makes 22.5 s.
+
+| Seconds after the deadline: half, 90%, last | 12,000 banks | With the site lost | 20,000,000, 8 cores | With the site lost |
+|---|--:|--:|--:|--:|
+| Ingest nodes store their last body | 1.3, 1.8, 1.8 | 1.7, 2.5, 2.7 | 17, 20, 21 | 18, 26, 27 |
+| Coordinators sign the seal | 2.1, 2.1, 2.1 | 3.3, 3.3, 3.3 | 24, 24, 24 | 32, 33, 33 |
+| Coordinators sign the certificate | 2.4, 2.4, 2.4 | 3.5, 3.6, 3.6 | 28, 28, 28 | 37, 38, 38 |
+| Banks hold the model | 4.1, 4.6, 5.8 | 5.5, 5.9, 7.4 | 32, 34, 38 | 41, 44, 48 |
+| Idle cores in the burst: coordinators; ingest machines | 35%; 29-45% | 29%; 16-30% | 22%; 36% | 34%; 25% |
+
+In all four, at least 27 of every 30 last models went to one machine for banks, which receives for 200 to 900 of them. So the last second or two of these turnarounds are probably the simulator's.
+
+**Twice the ingest nodes did not double the rate.** Twenty banks per ingest node sent 20,000,000 parameters within 4 s, over unlimited links, to 8-core coordinators. The rates count from the first send.
+
+| Ingest nodes | Banks | Bodies stored per second | Receipts per second | Turnaround, s |
+|--:|--:|--:|--:|--:|
+| 12 | 240 | 21 | 17 | 12.7 |
+| 24 | 480 | 27 | 22 | 22.8 |
+| 48 | 960 | About 45, without the last four | | **Not after 60 s**, when the run was ended |
+
+The last bodies set these rates, and two coordinators of the third run lost 3 of their 8 cores. There, two leaders resigned, and the last 68 bodies were not folded for 45 s.
+
+The changes below follow from the logs of these runs.
 
 **The fold after a loss.** At 12,000 banks, one fold of 272 bodies took 7.7 s, and 2,265 bodies waited for the next two. About half of the 272 had one holder left, which is 19 bodies per source, or 14 MB/s. The sources' links carried up to 300 MB/s,
 and the adders of one site were late. A reducer waits for every adder of its site, so one slow connection can explain that; the logs do not show the reads. While the round is open, a fold now reads 20 MB, or two bodies, from each source.
