@@ -8,7 +8,7 @@ and a digest of the operations before and after it follow.
 
 import hashlib
 import re
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection, Iterator, Mapping
 from contextlib import suppress
 from typing import Any
@@ -17,6 +17,7 @@ from proofgate._names import format_names
 from proofgate.errors import InvalidTensorError
 
 _UNKNOWN_LABEL = "?"
+_COMMUTATIVE_OPERATIONS = {"Add", "Average", "Maximum", "Minimum", "Multiply"}
 _DIGEST_PATTERN = re.compile(r"#[0-9a-f]{8}(?=/)")
 _NUMBER_PATTERN = re.compile(r"_\d+$")
 
@@ -156,33 +157,61 @@ def _list_input_paths(model: Any) -> dict[int, str]:
 
 
 def _digest_branches(model: Any) -> dict[int, str]:
-    """Map the id of each layer to a digest of the graph before and after it, without any names."""
+    """Map the id of each layer to a digest of the graph before and after it, without any names.
+
+    A bank's own change voids a digest, so details count only if two layers are otherwise equal.
+    """
+    digests, detailed_digests = _digest_graph(model, False), _digest_graph(model, True)
+    counts = Counter(digests.values())
+    return {key: it if counts[it] == 1 else detailed_digests[key] for key, it in digests.items()}
+
+
+def _digest_graph(model: Any, is_detailed: bool) -> dict[int, str]:
     nodes = [it for _, level in sorted(model._nodes_by_depth.items(), reverse=True) for it in level]
     digests: dict[int, str] = {}
     for node in nodes:
-        parents = sorted(digests.get(id(it), "") for it in node.parent_nodes)
-        digests[id(node)] = _digest_values(_describe_node(node), parents)
-    children, layers = defaultdict[int, list[str]](list), defaultdict[int, list[str]](list)
+        parents = [(digests.get(id(it), ""), edge) for it, edge in _list_edges(node, is_detailed)]
+        digests[id(node)] = _digest_values(_describe_node(node, is_detailed), sorted(parents))
+    children, layers = defaultdict[int, list[Any]](list), defaultdict[int, list[str]](list)
     for node in reversed(nodes):
         digest = _digest_values(digests[id(node)], sorted(children[id(node)]))
         layers[id(_get_operation(node))].append(digest)
-        for parent in node.parent_nodes:
-            children[id(parent)].append(digest)
+        for parent, edge in _list_edges(node, is_detailed):
+            children[id(parent)].append((digest, edge))
     return {key: _digest_values(sorted(values)) for key, values in layers.items()}
 
 
-def _describe_node(node: Any) -> list[Any]:
-    """Return the class of a node's operation, its scalar settings and its constant operands."""
+def _list_edges(node: Any, is_detailed: bool) -> Iterator[tuple[Any, tuple[int, ...]]]:
+    """Yield each parent. The details are the index of its output, and that of the operand."""
+    tensors = [it for it in _list_operands(node) if hasattr(it, "_keras_history")]
+    is_ordered = type(_get_operation(node)).__name__ not in _COMMUTATIVE_OPERATIONS
+    for index, (parent, tensor) in enumerate(zip(node.parent_nodes, tensors, strict=False)):
+        yield parent, (tensor._keras_history[2], index * is_ordered) if is_detailed else ()
+
+
+def _list_operands(node: Any) -> list[Any]:
+    return getattr(getattr(node, "arguments", node), "_flat_arguments", [])
+
+
+def _is_constant(value: Any, is_detailed: bool) -> bool:
+    if is_detailed and isinstance(value, slice):
+        value = value.start, value.stop, value.step
+    if is_detailed and isinstance(value, list | tuple):
+        return all(it is None or _is_constant(it, True) for it in value)
+    return isinstance(value, str | int | float)
+
+
+def _describe_node(node: Any, is_detailed: bool) -> list[Any]:
+    """Return the class of a node's operation, and its constant settings and operands."""
     operation, config = _get_operation(node), {}
     with suppress(Exception):  # A custom layer need not have a config.
         config = operation.get_config()
     settings = [
         it for key, it in sorted(config.items()) if key not in ("name", "trainable", "seed")
     ]
-    operands = getattr(getattr(node, "arguments", node), "_flat_arguments", [])
-    scalars = [it for it in (*settings, *operands) if isinstance(it, str | int | float)]
+    constants = [it for it in (*settings, *_list_operands(node)) if _is_constant(it, is_detailed)]
     lambda_code = getattr(getattr(operation, "function", None), "__code__", None)
-    return [type(operation).__name__, scalars, lambda_code and lambda_code.co_names]
+    return [type(operation).__name__, constants, lambda_code and lambda_code.co_names]
 
 
 def _digest_values(*values: Any) -> str:

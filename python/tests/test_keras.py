@@ -311,6 +311,49 @@ def test_swapped_stacks_and_operands_are_refused(write_model, create):
         model.load_into(create(-1))
 
 
+def create_sliced_branches(rows):
+    return [keras.layers.Dense(3)(it) for it in (rows[:, :2], rows[:, 2:])]
+
+
+def create_split_branches(rows):
+    return [keras.layers.Dense(3)(it) for it in keras.ops.split(rows, 2, axis=1)]
+
+
+def create_dilated_branches(rows):
+    steps = keras.layers.Reshape((4, 1))(rows)
+    return [keras.layers.Conv1D(3, 2, padding="causal", dilation_rate=it)(steps) for it in (1, 2)]
+
+
+def create_equal_branches(rows):
+    return [keras.layers.Dense(3)(rows) for _ in range(2)]
+
+
+@pytest.mark.parametrize(
+    ("create_pair", "has_difference", "is_symmetric"),
+    [
+        (create_sliced_branches, False, False),
+        (create_split_branches, False, False),
+        (create_dilated_branches, False, False),
+        (create_equal_branches, True, False),
+        (create_equal_branches, False, True),
+    ],
+)
+def test_swapped_branches_are_refused_unless_they_are_symmetric(
+    write_model, create_pair, has_difference, is_symmetric
+):
+    def create_network(order):
+        first, second = create_pair(rows := keras.Input((4,)))
+        output = keras.layers.Add()([first, second][::order])
+        return keras.Model(rows, output * (first - second) if has_difference else output)
+
+    model = write_model(initial := create_network(1))
+    model.load_into(network := create_network(-1 if is_symmetric else 1))
+    assert network(ROWS).equal(initial(ROWS))
+    if not is_symmetric:
+        with pytest.raises(proofgate.InvalidTensorError, match="is at the position of"):
+            model.load_into(create_network(-1))
+
+
 def test_float8_scales_in_a_list_need_a_role(write_model):
     (network := create_model(keras.layers.Dense(4))).quantize("float8")
     with pytest.raises(proofgate.InvalidTensorError, match="arrays 2 to 7 .* float8"):

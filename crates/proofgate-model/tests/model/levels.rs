@@ -534,6 +534,29 @@ fn forged_codes_of_one_bank_in_32_move_a_variance_little() {
     }
 }
 
+/// The first level, the later ones, the sublevels and the flags of a side contradict each other.
+#[test]
+fn inconsistent_codes_of_one_bank_in_32_move_a_variance_little() {
+    let mut rng = create_rng(5);
+    for _ in 0..32 {
+        let mut forged = [(); CODE_COUNT].map(|()| if rng.random() { FULL } else { -FULL });
+        for Range { start, end } in SIDES {
+            for range in [start + 1..end - 9, end - 9..end - 5, end - 5..end] {
+                let code = forged[range.start];
+                forged[range].fill(code);
+            }
+        }
+        let mut training = Training::new("", create_model(&[[0.0, 1.0]; 4]));
+        for _ in 0..ROUND_COUNT {
+            let update = train_layer(&training.model, &[[0.0, 1.0]; 4], LAYERS[0]);
+            let mut updates = vec![training.encode(&update); 32];
+            updates[0][1..=CODE_COUNT].copy_from_slice(&forged);
+            training.publish_round(&updates);
+            assert_near(read_channels(&training.model)[0][1], 1.0, 0.1);
+        }
+    }
+}
+
 #[test]
 fn forged_levels_of_one_bank_in_twenty_move_the_statistics_little() {
     for mask in [0, 0b10101, 0b11010, 0b00110, 0b01001, 0b11111] {
