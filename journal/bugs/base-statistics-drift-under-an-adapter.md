@@ -54,3 +54,6 @@ Another `lora_alpha` was not noticed either. **Fix:** a model that is written fr
 
 - In a new state directory, a drifted checkpoint is the same input as a base that was trained with those statistics. The model has nothing of the base, and banks may bring their own.
 - An adapter's tensors are the same bytes for every `lora_alpha`, so no check can find an undeclared one. Demanding the role would refuse every operator's program of release 0.4 that writes an adapter. A Flower client shows no module, so its scaling is as unknown as its activations.
+
+**Checked by another model:** both arguments are valid for a model that records nothing of the base or of the scaling, which includes every file of release 0.4. The first does not exclude a fix for new files.
+A model that is written from a module could record digests of its base's parameters and statistics, as it records the scaling, and `load_into` could ask for a decision if only the statistics differ.

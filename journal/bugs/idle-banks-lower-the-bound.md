@@ -28,3 +28,6 @@
 Only the operator knows whether so few may be trusted, and `min_participants` says so. `l2_bound` needs no trust at all.
 
 A majority that only decays its weights sends the same norms as a majority whose training has converged, where the bound must fall. The remaining banks are then a minority with large updates, which the bound exists to clip. `min_l2_bound` is the operator's floor.
+
+**Checked by another model:** the first argument is valid for every rule, since honest and hostile trainers send the same bytes: a bound that follows a few banks can be set by as few hostile ones. It does not derive the threshold, which is the operator's choice.
+The argument about decay covers only rules that read the norms; the sum of pure decay is a multiple of the model, and nothing here excludes a rule that tests for that.

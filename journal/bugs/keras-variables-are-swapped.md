@@ -60,10 +60,10 @@ A `ClientApp` builds its model inside a function and may drop it, so the models 
 
 Two such layers had one label, although a later `Activation` or a constant factor made them differ.
 
-**Fix:** a label that a sibling shares gets a digest of the graph before and after the layer: the classes, scalar settings and constant operands, without names or the order of operands. If two digests are equal, the branches compute the same function of their weights.
-Swapping them is then a symmetry of a sum, and changes nothing in a concatenation, whose order is that of the weights. Labels are also compared without their digests, since a bank's own dropout changes all of those.
+**Fix:** a label that a sibling shares gets a digest of the graph before and after the layer: the classes, scalar settings and constant operands, without names or the order of operands. If two digests are equal, they also get the settings and operands
+that are lists or slices, the index of each output, and the order of the operands unless the operation is commutative. Swapping branches that are still equal is a symmetry, unless their Python code differs. Labels are also compared without their digests, since a bank's own dropout changes all of those.
 
-**Test:** the branches of `test_swapped_stacks_and_operands_are_refused`.
+**Tests:** the branches of `test_swapped_stacks_and_operands_are_refused`, and `test_swapped_branches_are_refused_unless_they_are_symmetric`.
 
 ## What remains
 
@@ -72,3 +72,6 @@ And whether two layers with their own Python code compute the same function is u
 
 A file of release 0.4 has the same bytes for both orders of two unnamed layers with equal initial values, and otherwise differs only in random values. So no check at a bank can find the operator's order. Refusing every such file would stop
 all stored models with two `Dense(64)`, of which nearly all banks share one program.
+
+**Checked by another model:** the arguments are valid for a bare list of arrays and for a file of release 0.4. The list was **not complete**: branches that differ by a slice, an output of a split, a dilation or the order of a subtraction were still swapped, which the second digest above now refuses.
+Undecidability excludes only an exact check, and not a demand for names, so two `Lambda` layers that differ in a constant, which are still swapped silently, are a limit by choice.

@@ -90,6 +90,9 @@ It also covers the honest bank that counts only in part. Telling that bank would
 
 Two earlier arguments failed a check by another model. One claimed equal tensors in worlds whose weights differed, and covered one round. The other showed that the same bank costs up to 0.19 through its weights, which bounds no loss through statistics.
 
+**Checked by another model:** the counterexample is valid, and the script prints both figures; A's reference keeps the weights that all 20 banks trained, and a better one would only widen the gap. It shows that every rule misses a target on one constructed data set,
+and not that the misses on the credit data (.036, .022 and .078) are necessary. The claim that a bank cannot be told is **not valid** in general: no variance is negative, so a bank whose weighted share of its own variance exceeds the published one knows that it counted only in part.
+
 The remaining sections describe earlier attempts.
 
 ## The sparse part

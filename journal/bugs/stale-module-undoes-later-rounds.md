@@ -26,4 +26,7 @@ New arrays can have been computed from an earlier model, in a process that has a
 The package sees the same calls and the same bytes, and the second is right. An update like `e`, which reverses the last step, is what a bank sends whose data that step has harmed. Only a mark that travels through the arithmetic could separate them, and
 none survives `torch.from_numpy`, JAX or a file. This is [the missing proof of training](open-no-proof-of-training.md), seen from the bank.
 
+**Checked by another model:** both arguments are valid. They cover arrays that are linked to no load, in a process that has read no model or has also read the round's, and they assume that the programs of release 0.4 must keep working.
+A required argument that names the base, like `--base`, would catch some of these mistakes, and break those programs.
+
 **Tests:** `python/tests/test_provenance.py`.
