@@ -1,6 +1,6 @@
 # Review of the trees, the held deadline, the signer and the statistics
 
-A model that wrote none of it reviewed `8cf81ef4..a14c2c1f` for wrong results, lost data, leaks and refusals of honest banks. It worked by reading; only findings 1, 6 and 11 were run.
+A model that wrote none of it reviewed `8cf81ef4..a14c2c1f` for wrong results, lost data, leaks and refusals of honest banks. It worked by reading; only findings 1 and 6, `benches/far_bank.py` and 15 tests of the model were run.
 The states are those at the time of the review.
 
 ## Findings
