@@ -48,6 +48,8 @@ Not covered:
 - Admins who rotate a bank's key to their own, or replace the coordinators. They could answer with zeros in that bank's name.
 - Colluding banks. Their own histograms are known to them, and they can steer the splits.
 - Two trainings between which only one bank has changed its records, and a comparison with a `stats` query of other banks.
+- A feature that identifies a bank. A split on it gives that bank's histograms of all other features.
+- A `max_records` between the two largest banks' counts, in one of two trainings with noise. The difference is what the largest bank has clamped. Refusing instead would reveal its count. A model that reviewed the code found this and the one before.
 - Without noise, the pooled histograms themselves. Deep nodes have bins with one record.
 
 ## The noise
@@ -60,5 +62,26 @@ The ledger is written before each answer, with the cost so far, and the bank sta
 
 All `n` banks are required and half are assumed honest, so the sum has 1.41 times the noise of a trusted party, **for any number of banks**.
 
-The split finder knows the variance. It first makes the totals of all features agree, which halves the noise of a prefix sum at the middle and removes most of it at the ends. It then shrinks a child's weight toward its parent's,
+The split finder knows the variance. It first makes the totals of all features agree, which halves the variance of a prefix sum at the middle, and removes most of it at the far end. It then shrinks a child's weight toward its parent's,
 and subtracts from each gain what fitting the noise is expected to add. Without noise, all of that vanishes, and the predictions are within 1e-4 of XGBoost's on the same bins.
+
+ROC-AUC with `epsilon = 1`, 10 trees of depth 3 and two banks. The constant was chosen on these held-out rows; from 40 to 300, runs differ by more than the constants do.
+
+| `PRIOR_PRECISION` | Credit data, seeds 1 to 3, twice | Seeds 4 to 6, mean | Synthetic data, mean of 3 |
+|---|---|--:|--:|
+| The noise is ignored | 0.50 to 0.65 | | |
+| 2 | 0.707 to 0.744 | | |
+| 10, the first guess | 0.728 to 0.761 | 0.742 | 0.652 |
+| **40** | 0.747 to 0.765 | 0.747 | 0.679 |
+| 100 | | 0.749 | 0.679 |
+| 300 | | 0.747 | 0.676 |
+
+OpenDP's only other generator is OpenSSL's, through the feature `use-openssl`. That compiles a vendored OpenSSL and needs `openssl-sys`, which `deny.toml` bans, and the sampler takes no generator from its caller. So the noise still comes from the ChaCha20 generator of `rand`.
+
+## Speed
+
+With 50 banks on 4 cores, an answer cost about 35 ms of CPU at depth 2, and 83 ms at depth 6, which has 16 times the coordinates. That counts the bank and all nodes. Proving and verifying are the top of the profile; encoding the digits and finding the splits take under 1% each.
+
+A round costs the task's whole dimension, of which a tree of depth 6 uses a third. Spreading the last levels over several smaller rounds was not built. From those two figures, half the dimension and 7 rounds per tree would save 17%, and a quarter with 10 rounds 6%.
+
+The run of 100 banks and 601 rounds took 423 s on 15 shared cores, and 4,360 s of CPU, so ten minutes need over 7 cores. The nodes then held 470 MB together. They were a release build from before this feature, which needs no change in them.
