@@ -103,3 +103,8 @@ The log also passed its limit of 128 MiB with 3,000 banks. The probable cause is
 
 **What is sequential in a close.** With 12,000 banks, the last verdict was followed by the last fold and the seal (0.25 s), the mask sums (0.19 s), and the audit, the step and the signature (0.09 s). At 20,000,000 parameters these took 1.9, 1.1 to 2.7 and 0.8 to 1.1 s.
 The last body of that size needs 19 s at 25 Mbit/s. Only the mask sums could overlap the fold, if a coordinator summed them for the set that the fold is about to accept. That changes the signer's rules, and was not built.
+
+**A last fold that did not end.** With 960 banks of 20,000,000 parameters on 48 ingest nodes, the last 68 bodies were not folded within 45 s. The hosts took 3.0 and 4.1 of the 8 cores of two coordinators, one of them the leader, and those received only 11 and 15 MB/s.
+The other two received 61 MB/s and wrote about five sums each, but a majority needs three. A fold with six pairs of sites moves 330 MB to each coordinator, so it needs over 20 s there even alone.
+The leader also took a node for silent 22 times, itself among them. By the code, each such adder makes a fold overdue without a log line, and its replacement reads bodies from other sites; one ingest node received up to 420 MB/s.
+A coordinator keeps running up to 12 replaced folds, which share its link equally, so the oldest one is protected only at the leader. Nothing was changed. A coordinator should give its link to one fold at a time, and a leader that finds itself silent should not replace folds.
