@@ -293,8 +293,17 @@ impl Server {
                     }));
                 }
                 Err(status) => {
-                    responder.send_error(status);
-                    drop(request);
+                    // curl discards the status or hangs if the response precedes the request's data.
+                    let mut body = request.into_body();
+                    if session.bank.is_some() && body.data().now_or_never().is_none() {
+                        tokio::spawn(async move {
+                            drop(body.data().await);
+                            responder.send_error(status);
+                        });
+                    } else {
+                        responder.send_error(status);
+                        drop(body);
+                    }
                     // The pause stops the whole connection, so a single refusal must cost an upload nothing.
                     if session.bank.is_some() && Instant::now() < next_refusal_at {
                         sleep_until(next_refusal_at).await;

@@ -5,6 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use futures::FutureExt;
 use proofgate_core::{Principal, Role};
 use proofgate_transport::*;
 use tokio::io::AsyncReadExt;
@@ -28,6 +29,26 @@ async fn only_listed_roles_may_call() {
             ),
         }
     }
+}
+
+#[tokio::test]
+async fn refusal_of_a_bank_follows_the_first_data_of_its_request() {
+    let (consortium, server) = start_default_server();
+    let client = consortium.connect_raw(&server, Some(BANK)).await;
+    let (mut sender, connection) = h2::client::handshake(client.0).await.unwrap();
+    tokio::spawn(connection);
+    let mut send_headers = |is_end_of_stream| {
+        let request = http::Request::post(format!("https://server{}", Administer::PATH))
+            .header(PROTOCOL_VERSION_HEADER, PROTOCOL_VERSION);
+        (sender.send_request(request.body(()).unwrap(), is_end_of_stream)).unwrap()
+    };
+    let (mut response, mut stream) = send_headers(false);
+    // An immediate refusal of the first request would precede that of the second.
+    send_headers(true).0.await.unwrap();
+    assert!((&mut response).now_or_never().is_none());
+    stream.send_data(vec![0; 5].into(), true).unwrap();
+    let status = Status::from_header_map(response.await.unwrap().headers()).unwrap();
+    assert_eq!(status.code(), Code::PermissionDenied);
 }
 
 #[tokio::test]
