@@ -29,3 +29,6 @@ Stopping a random process of the test for 0.2 to 1.6 s, about once in two second
 | A sender that had paused for 0.5 s lost its turn after it had recovered, since its mean over 1 s was low | Its latest sample must be slow too |
 
 A sender that is silent for a second still gives way, also if the whole bank was paused. Two ranks whose turns come at the same moment at two nodes can swap places, at doubling intervals.
+
+With the fixes, the same pauses failed 5 of 46 runs, under more load. In two, the whole bank had paused for over a second, and the sender changed. In three, no other rank sent a quarter of the body, but the first sent
+about 1.6 bodies. The probable cause is that it left a paused node, while its proxy still sent the closed tunnel's buffer. The test is unchanged, and so still fails after such a pause.
