@@ -55,3 +55,6 @@ The rows from the fourth on have rounds of 24 s in the first column. No change w
 ## Cost
 
 During an overload, a dead node is detected 4 s later, and each batch waits up to 100 ms. A hacked site that claims late threads needs only one honest site with late threads to cause that.
+
+A review found that the probe of late threads includes the queue of handshakes, which anyone can fill. So a flood at one ingest node now stops the window of a bank that polls without its body, for 10 minutes; before, that took most ingest nodes.
+It stays, since honest banks wait in that same queue and would be refused.
