@@ -14,7 +14,8 @@ The runs below are of optimized builds on five cores of a busy machine: one for 
 | `body_missing` | Found by reading. One ingest node with late threads has no backlog, since the uploads have not reached its queue. The other nodes told its banks to wait, and their window ran | Late threads of an upload target stop the window | `overloaded_upload_target_pauses_the_window_of_a_bank_that_polls` |
 | Both, in the workloads of ingest nodes and verifiers | The simulated banks lacked CPU. They had not finished proving when the burst began, and 47 and 235 of 2,000 started over 1 s behind schedule. The three `body_missing` of one run were of processes that took 8 s to read any answer | The three workloads have 24 s instead of 16 | |
 
-The logs of the two earlier runs that left 4 of 2,000 without a receipt are lost, so which of the last two rows explains them is not known.
+The logs of the two earlier runs that left 4 of 2,000 without a receipt are lost, so which of the last two rows explains them is not known. With 24 s, two of ten such runs still had [late banks](flow-control.md#the-overload-matrix).
+The three tests fail without their fixes, and so does the transport's test of the order of handshakes.
 
 | Bound on the wait | Verdict |
 |---|---|

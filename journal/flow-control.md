@@ -87,24 +87,31 @@ With `c320c301`, a release build on 32 idle cores, `overload.toml` took 26.5, 26
 
 ## The overload matrix
 
-`benches/service/overload.py workloads/overloads/*.toml`, with release builds of `5b340fdb` and of 0.4. The six workloads ran side by side, on 4 to 7 cores each of an idle machine; three runs, and one of 0.4. The rate is receipts per second,
-from the first send to the last receipt, so one late receipt lowers it. The load is relative to the best rate of that run.
+`benches/service/overload.py workloads/overloads/*.toml`, with an optimized build of the changes of [`82880570`](cpu-overload.md) before its last rebase. Each workload had five cores of a machine at a load average of 30 to 80, and most runs shared those with the tests.
+The rate is receipts per second, from the first send to the last receipt, so one late receipt lowers it. The load is relative to the best rate of its series. The highest load has three runs for the CPUs, and every other figure one.
 
-| Scarce resource | Load | Rate | Bytes per body | Elections | Banks without a receipt | 0.4, at the highest load |
-|---|---|---|---|---|---|---|
-| Links | 1.2, 3, 8.6 | 22.1 to 23.5: 95% or more | 1.00 of the least | 0 | 0 | 18.1; 2.3 times the bytes; two false alarms |
-| Ingest CPU | 1.1 to 16 | 148 to 210: 83% or more | 1.5 to 1.8 | 1 in 9 runs | 4, in a run whose banks missed their schedule | 173; 2.2 times the bytes |
-| Verifiers | 1.0 to 22 | 62 to 350: down to 24% | 1.00 to 1.16 | 3 in 9 | **4 of 2,000, in one run** | 192 |
-| Coordinators' CPU | 0.5 to 1.2 | 54 to 149 | 1.00 to 1.08 | 2 in 5 | 0 | |
-| The same | 2.4 to 28 | 43 to 72: 38 to 80% | 2.7 to 6.6 | 1 to 3 each | 0 | Not ended after 70 s |
-| Disks | The file's, and 3 | Not recorded: the third run passed the time limit | | | 0 | Not ended after 70 s |
-| All nodes on one core | The file's | Not recorded | | | **545 to 959 of 3,000** | Not ended after 70 s |
+| Scarce resource | Load | Rate | kB sent per bank | Elections | Banks without a receipt | Before, with `5b340fdb` on idle cores | 0.4, at the highest load |
+|---|---|---|---|---|---|---|---|
+| Links | 8.8 | 22.6 | 338 | 0 | 0 | 22.1 to 23.5 at loads of 1.2 to 8.6 | 18.1; 2.3 times the bytes |
+| Disks | 1.25; 3; 23 | 25.4; 27.8; 28.5: 89% or more | 61; 60; 64 | 0 | 0 | Not recorded | Not ended 130 s after its start |
+| Ingest CPU | 0.8; 2; 13 | 149; 188; 123, 179, 147: 65% or more | 42; 55; 61 to 63 | 0 | **5, in one run** | 148 to 210; 4 banks in one run | 173; 2.2 times the bytes |
+| Verifiers | 0.5; 1.3; 10 to 14 | 90; 179; 77, 263, 186: 29% or more | 42; 42; 46 to 48 | 1 in 5 runs | **13, in one run** | 62 to 350; 4 banks in one run | 192 |
+| Coordinators' CPU | 1.25; 3; 18 | 111; 95; 142, 126, 130: 67% or more | 52; 76; 54 to 55 | 1; 1; 0 | 0 | 43 to 72 from a load of 2.4 on; up to 6.6 times the bytes; 1 to 3 elections each | Not ended 130 s after its start |
+| All nodes on one core | 33 to 41 | 61, 63, 76 | 49 to 58 | 0, 2, 1 | 0 | **545 to 959 of 3,000** | Not ended after 70 s |
 
-So only the links meet the target, and only there `ingest_saturated` named the resource; it needs a queue of 10 s. False alarms: `unreachable_from_banks` in two runs of the ingest CPU, and `bodies_lost`, `no_leader` and `slow_coordinator` in others.
-The logs of these runs were not kept, so the four refusals and the verifiers' low rates have no measured cause. In development builds, banks left saturated ingest nodes for coordinators and sent their small bodies again, and
-they did so after [resignations](small-body-overload.md#the-queue-of-handshakes) too. A run of the verifiers' workload whose banks lacked CPU gave seven `body_missing`, 5.2 s after the deadline.
+Only 0.4's rows for disks and coordinators are new. A bank sends 42 kB without an overload, handshakes included, so only the verifiers come near the target of 1.1 times that.
 
-| Other target, on the same machine | Three runs | 0.4, one run |
+| Miss | Cause |
+|---|---|
+| 13 and 5 banks `late` | No coordinator was overloaded for long: the first deadline was not extended, and the second round closed 0.6 s after its own. The banks' processes, of 500 banks each, shared four cores with the other nodes and the tests. The 13 were among the last senders, and their timers fired 0.5 to 0.7 s late; those of the 5 fired 0.2 to 0.4 s late. A header needs several such turns. That these headers had not left their banks is not proven |
+| Elections | In the three runs of coordinators and verifiers, the leader resigned as slow. Its answers were late before two sites had late threads, so it looked like a slow node. The run at a load of 3 then fell to 67%. The logs of the other three were not read |
+| The verifiers' rate | Not measured. The fallback verifiers, which add the coordinators' cores, did not start in the run with 77/s, and did in those with 179 and 186/s |
+| The ingest nodes' rate | In the run with 123/s, a coordinator's handshake with an ingest node timed out after 3 s, and folds were repeated |
+| Bytes | A counted run of the coordinators' CPU, with 55 kB, had exactly one upload per bank, and 6 dials. The other rows were not counted |
+| False alarms | `unreachable_from_banks` in three runs of the ingest CPU; `slow_coordinator` in three and `fast_clock` in two runs of the disks and of all nodes. Not diagnosed |
+| No alarm | `deadline_extended` names the CPUs, and `ingest_saturated` the links. None named the disks or the verifiers, and one run of five the ingest CPU: that alarm needs a queue of 10 s |
+
+| Other target, with `5b340fdb` on idle cores | Three runs | 0.4, one run |
 |---|---|---|
 | `full_restart.toml`: from the restart to the first receipt; to the last of 3,000 | 3.3, 1.5, 1.8 s; 4.7, 4.1, 4.4 s | 2.4 s; 3.5 s |
 | `slow_nodes/follower_site.toml`; its dead twin | 2.03, 1.98, 2.03 s; 0.75, 0.72, 0.73 s | |
@@ -116,7 +123,7 @@ Seeds 14 and 21 passed once each, 21 with two resignations. 1,000 seeds of the o
 
 ## What remains
 
-1. **Finish before starting.** No link or CPU has priorities.
+1. **Finish before starting.** No link has priorities, and only handshakes and a coordinator's threads for banks yield the CPU.
 2. **Saturated CPUs** miss their targets, above.
 3. **Thin links** still [exceed the checker's limit](bugs/open-thin-links-stall-a-round.md#open) for a stall.
 4. **Less code.** The replacements were larger than what they replaced. There are about 220 `Duration` constants.

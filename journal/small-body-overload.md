@@ -55,11 +55,10 @@ So on that core, what the nodes cost at any load exceeds what is left for the ba
 
 ## What remains
 
-The [matrix](flow-control.md#the-overload-matrix) has the figures.
+The [matrix](flow-control.md#the-overload-matrix) has the figures, and [cpu-overload.md](cpu-overload.md) the later changes.
 
-- **With all nodes on one core, honest banks are still refused:** 18 to 32% of 3,000, at 2,500 per second.
 - A bank still hedges its header and polls every second, so waiting is not free for the coordinators' CPUs.
-- A leader still resigns if its CPU saturates before two others do.
+- A leader still resigns if its CPU saturates before another site's does.
 - The window of 256 headers per coordinator does not follow the disk. A window that shrinks with the commit time would starve a cluster whose syncs are slow at any size.
 - At the lowest limit, a delay that incoming copies cause becomes the baseline.
 - The overload simulation has neither small bodies nor handshakes.

@@ -11,7 +11,7 @@ slow disks every tick is late, and the round would never close.
 
 **Test.** `scenarios::outages`, `impaired_nodes::coordinators_without_space_*`.
 
-**Still open.** An overload extends the deadline by one round duration at most, and pauses the body window for 10 minutes at most. Banks can cause one, and the service cannot tell theirs from
+**Still open.** An overload extends the deadline by one round duration at most, and then [delays the round](../cpu-overload.md) by 10 minutes at most. Banks can cause one, and the service cannot tell theirs from
 its own, so without a limit they could hold every round. `outages::known_issue_round_stays_open_*` shows it. The figure `extension_s` counts extensions only, not the time for which an outage stopped the clock.
 
 **Cost.** A round whose nodes have no space waits for the operator. Overloads keep their limits.
