@@ -14,11 +14,11 @@ use proofgate_proto::{
     get_endpoint,
     operator::{AddProposal, ListProposals},
 };
-use proofgate_transport::Rpc;
-use tokio::time::{Instant, timeout_at};
+use proofgate_transport::{Code, Rpc, Status};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{ModelFiles, Operator, get_unix_time_s};
-use crate::Error;
+use crate::{Error, failover::compute_lasting_backoff};
 
 /// One of two coordinators is honest.
 const MIN_RESPONSE_COUNT: usize = 2;
@@ -193,11 +193,38 @@ impl Operator {
         })
     }
 
-    /// Sends `request` to every coordinator once, and returns [`MIN_RESPONSE_COUNT`] or more responses.
+    /// Sends `request` to every coordinator, and returns [`MIN_RESPONSE_COUNT`] or more responses. It repeats that while too many are unavailable.
     pub(super) async fn call_all<R: Rpc + Clone>(
         &self,
         request: R,
     ) -> Result<Vec<R::Response>, Error> {
+        let repeat = async {
+            let mut failure_count = 0;
+            loop {
+                let (responses, errors) = self.call_each_once(&request).await;
+                if responses.len() >= MIN_RESPONSE_COUNT {
+                    return Ok(responses);
+                }
+                let causes = BTreeSet::from_iter(errors.iter().map(|status| status.message()));
+                let cause = format!(
+                    "{} coordinators have accepted the request, and {MIN_RESPONSE_COUNT} are needed: {}",
+                    responses.len(),
+                    Vec::from_iter(causes).join("; ")
+                );
+                let unavailable = errors.iter().filter(|it| it.code() == Code::Unavailable);
+                if responses.len() + unavailable.count() < MIN_RESPONSE_COUNT {
+                    return Err(Error::OperationRefused(cause));
+                }
+                self.0.record_cause(cause);
+                sleep(compute_lasting_backoff(failure_count)).await;
+                failure_count += 1;
+            }
+        };
+        let timeout = Some(self.0.0.timeouts.request);
+        (self.0.run_with_timeout("request", timeout, repeat)).await
+    }
+
+    async fn call_each_once<R: Rpc + Clone>(&self, request: &R) -> (Vec<R::Response>, Vec<Status>) {
         let (committees, timeout) = (
             self.0.get_cluster().get_committees(),
             self.0.0.timeouts.request,
@@ -218,15 +245,7 @@ impl Operator {
                 deadline = deadline.min(Instant::now() + RESPONSE_GRACE_PERIOD);
             }
         }
-        if responses.len() >= MIN_RESPONSE_COUNT {
-            return Ok(responses);
-        }
-        let causes = BTreeSet::from_iter(errors.iter().map(|status| status.message()));
-        let causes = Vec::from_iter(causes).join("; ");
-        Err(Error::OperationRefused(format!(
-            "{} coordinators have accepted the request, and {MIN_RESPONSE_COUNT} are needed: {causes}",
-            responses.len()
-        )))
+        (responses, errors)
     }
 }
 

@@ -441,6 +441,8 @@ async fn suspended_members_with_empty_disks_take_approvals_and_restart() {
     coordinators
         .iter()
         .for_each(|&node| cluster.kill_node(node));
+    let cause = "timeouts.request = 1s has passed";
+    second.expect_error("proofgate operator pending --timeout 1s", cause);
     for (&node, is_wiped) in coordinators.iter().zip([false, true, true]) {
         if is_wiped {
             cluster.wipe_node(node).unwrap();
