@@ -559,7 +559,10 @@ fn inconsistent_codes_of_one_bank_in_32_move_a_variance_little() {
 
 #[test]
 fn forged_levels_of_one_bank_in_twenty_move_the_statistics_little() {
-    for mask in [0, 0b10101, 0b11010, 0b00110, 0b01001, 0b11111] {
+    // In each side, no level is emptied, or the first one, or the two after it.
+    let cases = [0, 0b10101, 0b11010, 0b00110, 0b01001, 0b11111]
+        .map(|mask| [0..0, 0..1, 1..3].map(|emptied| (mask, emptied)));
+    for (mask, emptied) in cases.into_iter().flatten() {
         for layer in &LAYERS[..2] {
             let mut training = Training::new("", create_model(&[[0.0, 1.0]; 8]));
             let mut rng = create_rng(3);
@@ -569,6 +572,11 @@ fn forged_levels_of_one_bank_in_twenty_move_the_statistics_little() {
                     training.encode(&train_layer(&training.model, &features, *layer))
                 }));
                 forge_channels(&mut updates[0], 8, mask);
+                for codes in updates[0][1..].chunks_mut(CODE_COUNT).take(8) {
+                    for side in SIDES {
+                        codes[side][emptied.clone()].fill(-FULL);
+                    }
+                }
                 training.publish_round(&updates);
                 for [mean, variance] in read_channels(&training.model) {
                     assert_near(mean, 0.0, 0.1);
