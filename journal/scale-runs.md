@@ -50,7 +50,7 @@ Every published round had all honest banks and no cheater.
 | 12,000 x 2,000,000 | No failure | 2.0, 4.4 | 2.5 | 5.3 | 232 | 5-10% |
 | | The leader's site is lost | 3.8, 13.3 | 3.7 | 7.0 | 204 | 4-13% |
 | 3,000 x 20,000,000, 4-core coordinators | No failure | 54, 72 | 67.7 | 77.3 | Over 1,300 | 10-15%, and about 35% of one coordinator |
-| | The leader's site is lost | | **Not after 110 s**, when the run was ended | | | The same |
+| | The leader's site is lost | | **Not after 130 s**, when the run was ended | | | The same |
 | The same, with 8-core coordinators | No failure | 13, 31 | 28.4 | 36.8 | 1,205 | 15-20% |
 | | The leader's site is lost | 32, 52 | 38.3 | 46.6 | 1,218 | 14-17% |
 | `bench floor` on those machines, in a round of 130 s | No failure | 5, 49 | 62.4 | 68.4 | | |
@@ -65,7 +65,7 @@ That floor is no lower bound: it gives each server an equal share, so its slowes
 | Banks hold the model | 4.1, 4.6, 5.8 | 5.5, 5.9, 7.4 | 32, 34, 38 | 41, 44, 48 |
 | Idle cores in the burst: coordinators; ingest machines | 35%; 29-45% | 29%; 16-30% | 22%; 36% | 34%; 25% |
 
-In all four, at least 27 of every 30 last models went to one machine for banks, which receives for 200 to 900 of them. So the last second or two of these turnarounds are probably the simulator's.
+In all four, at least 27 of every 30 last models went to one machine for banks, which receives for 100 to 800 of them. So the last second or two of these turnarounds are probably the simulator's.
 
 **Twice the ingest nodes did not double the rate.** Twenty banks per ingest node sent 20,000,000 parameters within 4 s, over unlimited links, to 8-core coordinators. The rates count from the first send.
 

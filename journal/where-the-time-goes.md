@@ -57,3 +57,7 @@ and 2.9 GB of steps leave eight machines at about 390 MB/s each in 0.9 s, which 
 
 **With a loss, the coordinators' machines are busy.** The slowest receipts were on all links, and had waited for their admission. The election and the extension for an overloaded majority moved the close to 2.7 s after the deadline.
 25 of the last 30 models went to one machine for banks. On a coordinator's machine, the cipher and the projection of masks took 35% of the nodes' samples, and copies, TLS and hashes 13%.
+
+## The last runs
+
+What do the release's last changes gain with a site lost, in three runs that alternate with release 0.4 on the same machines? What do dead uploads cost, and an MTU of 1,500 with 0.5% loss?
