@@ -129,3 +129,8 @@ their time; [docs/](../docs) has the current ones.
 | [closing-writes.md](closing-writes.md) | Which writes a certificate waits for |
 | [scale-runs.md](scale-runs.md) | What 12,000 banks and 20,000,000 parameters take on machines |
 | [queries.md](queries.md) | How a query is a round, and why its noise hides a record |
+| [trees.md](trees.md) | How trees are trained on queries, and what their noise costs |
+| [cpu-overload.md](cpu-overload.md) | Why saturated CPUs refused honest banks, and what the round waits for now |
+| [passes-over-bodies.md](passes-over-bodies.md) | What projections, folds and hedged claims cost, and why folds keep their pace |
+| [where-the-time-goes.md](where-the-time-goes.md) | How far each phase of the real round is from its limit, and what stands in the way |
+| [review-of-trees-and-signers.md](review-of-trees-and-signers.md) | What a review of trees, evictions and five arguments found |

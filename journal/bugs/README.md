@@ -6,11 +6,12 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 ## Open, in whole or in part
 
 - [Banks that reach no coordinator](banks-that-reach-no-coordinator.md)
+- [The running statistics of a PEFT base drifted from the published model](base-statistics-drift-under-an-adapter.md)
 - [The clones of a tied tensor counted twice in the norm](clones-count-twice.md)
-- [The default step withheld the coefficient of a raw feature](compact-step-withholds-a-small-weight.md)
 - [Congested links refuse banks](congested-links-refuse-banks.md)
 - [An earlier committee's majority verified a receipt or an abort](earlier-committee-accepts-minority.md)
 - [An eviction counted empty disks as witnesses, and dropped a confirmed order](eviction-counts-empty-disks.md)
+- [An eviction stranded a task that had yet to hand over](eviction-strands-a-task.md)
 - [After an eviction, a refused submission became `late`](false-late-after-eviction.md)
 - [Banks that only reported a metric drove the bound to its floor](idle-banks-lower-the-bound.md)
 - [Keras variables with equal shapes were swapped](keras-variables-are-swapped.md)
@@ -20,13 +21,12 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [Published models revealed single records](models-reveal-records.md)
 - [A newcomer refused the state of an eviction, and accused the honest leader](newcomer-refuses-the-state-of-an-eviction.md)
 - [One bank in 20 poisoned running statistics, and rare features were clipped](one-bank-poisons-running-statistics.md)
-- [Open: a repeated eviction leaves an aborted round without its announcement](open-aborted-round-lacks-announcement.md)
+- [A repeated eviction left an aborted round without its announcement](open-aborted-round-lacks-announcement.md)
 - [Open: one site can fork a committee of 3, 5 or 7](open-fork-of-odd-committee.md)
 - [Open: a hacked coordinator can pad the others' state](open-hostile-raft-peer.md)
 - [Open: a lying leader can close early, leave banks out and stall](open-lying-leader-leaves-banks-out.md)
 - [A proof does not show that training ran](open-no-proof-of-training.md)
 - [Open: a lying leader can apply a refused order](open-refused-order-is-applied.md)
-- [Open: seven of 10,500 new seeds fail the simulations of signers](open-simulation-seeds.md)
 - [Open: a site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
 - [A round may not end if every site's link is too thin](open-thin-links-stall-a-round.md)
 - [Unexplained observations](open-unexplained-observations.md)
@@ -58,7 +58,6 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [Any coordinator could cancel the leader's folds](any-coordinator-cancels-folds.md)
 - [An applied `configure` was reported as refused](applied-order-reported-as-refused.md)
 - [One bank held every round open for 10 minutes](bank-fakes-upload-backlog.md)
-- [The running statistics of a PEFT base drifted from the published model](base-statistics-drift-under-an-adapter.md)
 - [Behind a congested link, a node dropped every upload as too slow](block-timeout-drops-every-upload.md)
 - [Bodies fill the disk of the log](bodies-fill-the-disk-of-the-log.md)
 - [A cancelled replacement and an eviction stopped the cluster for good](cancelled-replacement-stops-the-cluster.md)
@@ -73,6 +72,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [`coordinate_bound` or `scale` left a tenth of an update that was inside both bounds](coarse-steps-shrink-updates.md)
 - [`model get` and `submit` ignored the `bank.toml` that `doctor` approved](command-line-ignores-bank-toml.md)
 - [The compact step separated equal tensors](compact-step-separates-equal-tensors.md)
+- [The default step withheld the coefficient of a raw feature](compact-step-withholds-a-small-weight.md)
 - [A concurrent submit hides the receipt](concurrent-submit-hides-receipt.md)
 - [`configure` changed the optimizer or the rules without saying so](configure-changed-the-rules-silently.md)
 - [Congestion moves uploads endlessly](congestion-moves-uploads-endlessly.md)
@@ -97,6 +97,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [Elections never back off](elections-never-back-off.md)
 - [An erased body was reported as corrupt](erased-body-reported-as-corrupt.md)
 - [A damaged model file put control sequences on the terminal](error-prints-control-sequences.md)
+- [An eviction ended a sealed round with `data_lost`](eviction-denies-a-seal.md)
 - [An eviction erased refusals from the history](eviction-erases-refusals-from-history.md)
 - [After an eviction, a bank resent the update of a sealed round](eviction-hides-a-seal.md)
 - [An eviction named a coordinator that its own site had replaced](eviction-names-a-replaced-coordinator.md)
@@ -163,8 +164,10 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [No successor with one member down](no-successor-with-one-member-down.md)
 - [A request for an expired blob timed out while a node was down](not-found-was-never-final.md)
 - [A volume that had missed an eviction was not read, even as the only copy](old-volume-was-not-read.md)
+- [An older export of a task passed as part of a newer one](older-task-export-verifies.md)
 - [One bank's three headers counted as a shared outage](one-bank-counts-as-three.md)
 - [One bank with 30% of the weight set the running statistics](one-heavy-bank-sets-the-statistics.md)
+- [Seven of 10,500 new seeds failed the simulations of signers](open-simulation-seeds.md)
 - [`operator log` omitted refusals, and showed a failed abort as done](operator-log-was-not-true.md)
 - [Shifts in opposite directions cancelled their support](opposite-shifts-cancel-their-support.md)
 - [A slow `load-model` lost a part of its model, and stalled the cluster](ordered-model-collected-as-garbage.md)
@@ -230,6 +233,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [An upgraded bank sent an update of release 0.1 or 0.2 again](rollback-resends-update-of-earlier-release.md)
 - [After an eviction, `operator roster` said "from round 0"](roster-names-round-zero.md)
 - [Round trip minimum outlives its path](round-trip-minimum-outlives-its-path.md)
+- [A salvage from a cut log lacked orders, and an unsigned export hid its omissions](salvage-hides-lost-orders.md)
 - [The same weights with another metric were "another update"](same-weights-other-metrics.md)
 - [`Model.save` changed a module that was loaded from its file](save-rewrites-a-mapped-file.md)
 - [Loading a second module discarded the training of the first](second-module-discards-training.md)
@@ -268,6 +272,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [After two of four disks were lost, `status` promised an election](status-after-lost-disks.md)
 - [Stuck follower counts as up](stuck-follower-counts-as-up.md)
 - [Stuck node holds upload](stuck-node-holds-upload.md)
+- [A signature on a successor outlived an eviction](successor-outlives-an-eviction.md)
 - [`operator evict` printed "done" although another eviction had superseded it](superseded-eviction-reports-done.md)
 - [The members of an eviction that cannot complete gave out no model](suspended-survivors-gave-out-nothing.md)
 - [A suspension counted as proving time](suspension-counts-as-proving-time.md)
