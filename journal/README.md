@@ -134,3 +134,5 @@ their time; [docs/](../docs) has the current ones.
 | [passes-over-bodies.md](passes-over-bodies.md) | What projections, folds and hedged claims cost, and why folds keep their pace |
 | [where-the-time-goes.md](where-the-time-goes.md) | How far each phase of the real round is from its limit, and what stands in the way |
 | [review-of-trees-and-signers.md](review-of-trees-and-signers.md) | What a review of trees, evictions and five arguments found |
+| [release-check.md](release-check.md) | What the testers' cases, an upgrade from 0.4 and the guides showed on release 0.5 |
+| [promise-check-tasks.md](promise-check-tasks.md) | What an independent check with several tasks, overload and faults found |
