@@ -49,3 +49,28 @@ A fold still costs about 0.3 s on these cores, with no item above a tenth but co
 
 Before the burst, 110 folds carry a fifth of the bodies, and cost 11 ms per update of the round. Half as many would save 3% of the CPU, at a time when the machines are idle, and add 0.27 s to those receipts on average and 0.55 s at worst.
 The slowest receipts are those of banks on slow links at any time of the round, at 3.3 to 3.8 s, so that would cost the target for latency without reaching the one for CPU. In the burst, folds take about 3% of the cores.
+
+## All changes together
+
+They include [sparing busy machines](unequal-nodes.md#machines-that-are-shared-with-a-coordinator). `8cf81ef4` alternated with `5eb58d03` on 32 idle cores without AVX-512. Each of eight machines was two cores, to which an ingest node and a coordinator
+or a verifier were pinned. The workload was one round of `real_round_local.toml` with eight ingest nodes, no dead upload, 2,400 banks in 30 s, and the leader's site lost 28 s before the deadline. Every run was valid, without an alarm.
+
+| Code | Receipt p50, s | Receipt p99, s | Turnaround, s | CPU per update, ms | Wait for a core per update, ms |
+|---|---|---|---|---|---|
+| Before | 1.84, 1.97, 2.01 | 4.2, 5.3, 4.7 | 3.6, 3.3, 3.5 | 188, 143, 144 | 280, 330, 324 |
+| After | 1.84, 1.74, 1.71 | 4.2, 4.2, 4.0 | 3.5, 3.1, 3.1 | 149, 139, 133 | 251, 204, 196 |
+
+The first run was also the first to touch the machine's memory. Without it the CPU time falls by 3% to 8%, and in the coordinators by 9%. The ingest nodes beside a verifier took 1.19 instead of 1.08 times the CPU time of those beside a coordinator.
+The changes were not timed separately there.
+
+## Against release 0.4
+
+[performance.md](../docs/performance.md) has the runs of `a14c2c1f`, and [flower-comparison.md](../docs/flower-comparison.md) those of `5eb58d03`. The script kept each run's files, and 0.4's bodies filled the disk in its third run at 80 per second. So
+this release and the first version have two runs instead of three. 0.4's first run at that rate was invalid, with 567 ms per update.
+
+| Target | Result |
+|---|---|
+| 0.4 times the CPU at 80 per second | Missed: 146 and 155 ms against 327, or 0.45 and 0.47 times. 0.4 was 27 s behind in that run; on a tmpfs it once took 252 ms, which gives 0.6 |
+| `distant_sites`: p99 2.0 s, turnaround 1.2 s | Missed: 3.0 s and 1.7 s |
+| `standard_burst`: p99 80 ms, half the CPU | 73 and 93 ms; 1.03 and 1.20 times the CPU of the preceding run |
+| `standard_spike`: p99 0.3 s | Missed: 0.6 s |
