@@ -322,3 +322,35 @@ A model that wrote none of the changes read the diff of every changed Rust and P
 | `archive`'s `has_metric` | `66dbbf5b` | **As strict** for the default task. A further task's series may be absent at first |
 
 The other changed tests only gain cases, or follow a new field or signature. The files in `workloads/` were not compared.
+
+## The scenario and data-plane tests, and the last changes before 0.5
+
+A model that had written none of these changes read what the checks above had left out, from `fe113f88` to `8cf81ef4`. Each restored test passes, and none has had an independent check.
+
+| Test | Verdict |
+|---|---|
+| `faults/bank_networks.rs` | **As strict.** It sets the silence timeout of 1 s that it had before, and has one more test. That test and `new_leader_awaits_closed_uploads_*` replace edit 3 with a fix |
+| `scenarios/folding.rs`, holders that are silent in turn | **Deleted, and restored.** It now also covers a silence that counts as down, and expects the fold's exact end |
+| The same file, `range_timeout_is_short_*` | **Deleted, and restored** for the hedge delay: under 1 s at first, and three times a slow fold's duration after two of them |
+| The same file, the recount "without another site" | **Changed with the design.** Two sites add every body, and a new test leaves out a site that disagrees. If both return the same wrong sum, a recount can select them again |
+| The same file, the silent holder | It is replaced after 1.5 s of silence instead of 0.5 s, or once the fold is overdue. The test covers both |
+| The same file, slow folds and thin links | **Stricter:** exact times, up to 600 s. The known issue with elections became a test that a new leader resumes the folds, which has no slow link |
+| `body_wait.rs`, `congestion.rs` | Edits 1 and 4, as proposed. The other scenarios only gain cases, or follow new fields |
+| Data plane, an incomplete body after a restart | **Deleted, and restored** for the files of release 0.4, which an upgrade in mid-round still reads |
+| Data plane, a failed sync of several writes, and a copied proof that would take reserved space | **Deleted, and restored** as one test of the group commit of proofs |
+| Data plane, the others | They moved to `proofs.rs` and `eviction.rs`, or tested the sync and the copying of bodies, which are gone. A resumed upload may now repeat no byte. `slow_senders.rs` follows the smaller reservation |
+| `workloads/large_model.toml`, `many_banks.toml` | **Other workloads under the same names:** 3,000 banks at 20,000,000 parameters instead of 300 at 64,000,000, and 12,000 banks instead of 10,000. Their figures do not compare with those of 0.4 |
+| `workloads/overloads/`, `full_restart.toml` | **New since 0.4, and changed while they were measured.** The CPU cases have twice the banks in half the time, but the coordinators no longer stutter, and the ingest nodes stutter less. `disks.toml` no longer spills. Four have longer rounds. No test runs them, and only figures from one version compare |
+
+It then read the changes up to `e961ca85`.
+
+| Test | Verdict |
+|---|---|
+| `forged_levels_of_one_bank_in_twenty_*`, `forged_codes_of_one_bank_in_32_*` | **Loosened, and restored.** They forged only whole sides, and no longer single levels. The first does again, and their author added `inconsistent_codes_*` for the second |
+| `forged_codes_cannot_collapse_a_variance` | **Slightly weaker.** Under version 4 the forgery may have no effect, so the test no longer shows that it hits the right codes. The test of the specification does |
+| The two aborts in `eviction/answers.rs` | **A changed promise.** With one signer the round opens again, which a new test requires |
+| The known issues of a repeated eviction, the simulations of tasks and of the lying leader | **Stricter:** the same seeds must pass, and a lagging task is no longer excused |
+| `salvage.rs`, `task_faults.rs` | As strict, with further cases. An order must now be damaged in its second copy too |
+| The sums and projections of `proofgate-proof` | As strict, for the functions that replace theirs, with five malformed encodings. Two tests were deleted with their code |
+| The overload simulation | As strict: the same draws and limits |
+| The other files | New tests and fields |
