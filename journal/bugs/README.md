@@ -27,6 +27,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [Open: a lying leader can close early, leave banks out and stall](open-lying-leader-leaves-banks-out.md)
 - [A proof does not show that training ran](open-no-proof-of-training.md)
 - [Open: a lying leader can apply a refused order](open-refused-order-is-applied.md)
+- [Open: new seeds that fail the simulations of signers](open-simulation-seeds.md)
 - [Open: a site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
 - [A round may not end if every site's link is too thin](open-thin-links-stall-a-round.md)
 - [Unexplained observations](open-unexplained-observations.md)
@@ -167,7 +168,6 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [An older export of a task passed as part of a newer one](older-task-export-verifies.md)
 - [One bank's three headers counted as a shared outage](one-bank-counts-as-three.md)
 - [One bank with 30% of the weight set the running statistics](one-heavy-bank-sets-the-statistics.md)
-- [Seven of 10,500 new seeds failed the simulations of signers](open-simulation-seeds.md)
 - [`operator log` omitted refusals, and showed a failed abort as done](operator-log-was-not-true.md)
 - [Shifts in opposite directions cancelled their support](opposite-shifts-cancel-their-support.md)
 - [A slow `load-model` lost a part of its model, and stalled the cluster](ordered-model-collected-as-garbage.md)
