@@ -121,9 +121,15 @@ With the 3,000 banks and the nodes of a development build on four cores, the res
 
 Seeds 14 and 21 passed once each, 21 with two resignations. 1,000 seeds of the overload simulation passed. 10,500 new seeds of the other simulations found [seven failures](bugs/open-simulation-seeds.md).
 
+## Random rounds
+
+`simulate --random` ran 528 new seeds, from 5000 and from 6000, with the release build of `a14c2c1f` on shared cores. 524 passed. In three, a bank fell behind its schedule, which makes a run invalid.
+
+**Seed 6042 broke a promise.** An honest bank got `body_missing` while banks reached no ingest node, and nobody reached the leader. It did so again in two of three runs, and in one of two with `8cf81ef4`. The cause was not found.
+
 ## What remains
 
-1. **Finish before starting.** No link has priorities, and only handshakes and a coordinator's threads for banks yield the CPU.
+1. **Finish before starting.** No link has priorities, and only handshakes and a coordinator's threads for banks yield the CPU. With large folds, that [collapses](bugs/open-overdue-folds-cause-uploads.md).
 2. **Saturated CPUs** miss their targets, above.
 3. **Thin links** still [exceed the checker's limit](bugs/open-thin-links-stall-a-round.md#open) for a stall.
 4. **Less code.** The replacements were larger than what they replaced. There are about 220 `Duration` constants.

@@ -106,6 +106,7 @@ received 1.3 and 1.6 times as much as the coordinators' in the two runs in which
 The same round ran with an MTU of 1,500, and 0.5% loss of whatever any machine sent. The tunnels then took half of the cores, and a machine received 36 to 71 MB/s, a third of what the burst needs. The bodies and their copies should thus take about 90 s.
 
 **The service collapsed.** 220 s after the deadline, when the run was ended, 584 of 3,000 bodies were folded. Folds of 165 and 290 bodies took 36 and 54 s, since their connections shared the links with hundreds of uploads. Leaders resigned five times, the nodes' health changed
-1,200 times, and 9,036 bodies and copies were stored, where 6,000 suffice; one node stored some bodies seven times, for an unknown reason. So on links that are this short, nothing makes a fold go before an upload.
+1,200 times, and 9,036 bodies and copies were stored, where 6,000 suffice. So on links that are this short, nothing makes a fold go before an upload.
 
-Is that the loss between nodes, or the capacity alone? One more run has the loss on the banks' links only.
+Is that the loss between nodes, or the capacity alone? One more run had the loss on the banks' links only. It collapsed too, at 48 to 85 MB/s per machine: 2,655 bodies were folded 215 s after the deadline, nearly all in the last 10 s.
+So it is the capacity, and [a loop between overdue folds and repeated uploads](bugs/open-overdue-folds-cause-uploads.md). Neither run's histories were complete, so the checker judged neither.

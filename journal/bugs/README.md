@@ -26,6 +26,7 @@ The [known issues](../../docs/known-issues.md) rank the open ones.
 - [Open: a hacked coordinator can pad the others' state](open-hostile-raft-peer.md)
 - [Open: a lying leader can close early, leave banks out and stall](open-lying-leader-leaves-banks-out.md)
 - [A proof does not show that training ran](open-no-proof-of-training.md)
+- [Open: overdue folds make banks upload again](open-overdue-folds-cause-uploads.md)
 - [Open: a lying leader can apply a refused order](open-refused-order-is-applied.md)
 - [Open: new seeds that fail the simulations of signers](open-simulation-seeds.md)
 - [Open: a site can subtract the sums of an aborted round and the next](open-sum-of-aborted-round.md)
