@@ -1,4 +1,4 @@
-# Open: new seeds that fail the simulations of signers
+# New seeds that fail the simulations of signers
 
 Seven failures were found with seeds 7,000,000 to 7,010,499 at `5b340fdb`, in batches of 500 that each stopped at their first failure. A run now lists up to 20 failures.
 
@@ -13,7 +13,7 @@ Seven failures were found with seeds 7,000,000 to 7,010,499 at `5b340fdb`, in ba
 At `8cf81ef4`, the three seeds fail in the same way once that inheritance is turned off, and 7005923 does not. The traces of 7000469 and 7001574 show a task's signer that signs on another fork than its coordinator has recorded.
 7009859 was not traced further. 7005923 was attributed by reading: `d8c1703a` is the only later change of that invariant.
 
-## Open
+## A later sweep
 
 The seeds from 8,000,000 on ran with the core and the simulations of `621068e7`. Time ended the last two rows before 25,000.
 
@@ -26,5 +26,4 @@ The seeds from 8,000,000 on ran with the core and the simulations of `621068e7`.
 | `invariants_hold_for_every_seed` | 20,000 | None |
 
 In both seeds, the eviction completes a successor, and the default task then publishes no round. Both fail at `8cf81ef4` too.
-The likely cause, which was not confirmed: the lying leader has shown the newcomer the successor's first round. The eviction does not ask the newcomer, which keeps its promise on that announcement, and the next round needs all three signatures.
-A restart with an unused id would ask it, and should end the stall; that was not tried. A fix would let a signer drop an announcement from before its log's epoch.
+They are [fixed](newcomer-keeps-a-dropped-announcement.md).

@@ -62,7 +62,7 @@ pub use statements::{
     RoundResult, derive_parameters, list_segment_bounds,
 };
 pub use submission::{Body, Commitment, Header, Participant, Participants, Submission};
-pub use task::{InvalidTaskName, MAX_TASK_COUNT, NamedTask};
+pub use task::{InvalidTaskName, MAX_TASK_COUNT, NamedTask, format_task_option};
 pub use violation::Violation;
 pub use weights::{
     BankSizes, CLASS_COUNT, DEFAULT_CLASS_FLOOR, WeightClass, WeightClasses, Weights,

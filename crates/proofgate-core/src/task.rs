@@ -57,6 +57,12 @@ impl NamedTask {
     }
 }
 
+impl AsRef<str> for NamedTask {
+    fn as_ref(&self) -> &str {
+        &self.name
+    }
+}
+
 fn derive_id(cluster_id: Digest, name: &str, nonce: &[u8], committee_version: u32) -> TaskId {
     let input = encoding::encode(&("proofgate/task-id/v1", cluster_id, name, nonce));
     let mut bytes = Digest::compute(&input).0;
@@ -93,4 +99,15 @@ impl TaskId {
         let [.., a, b, c, d] = self.0;
         u32::from_be_bytes([a, b, c, d])
     }
+}
+
+/// Returns what a printed command needs to concern the task `name`, with a leading space. `None` is the default task.
+pub fn format_task_option(name: Option<impl AsRef<str>>) -> String {
+    (name
+        .as_ref()
+        .map(AsRef::as_ref)
+        .filter(|&name| name != DEFAULT_TASK_NAME))
+    .map_or_else(String::new, |name| {
+        format!(" --task {}", name.escape_debug())
+    })
 }

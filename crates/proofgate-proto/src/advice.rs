@@ -1,5 +1,7 @@
 //! What an operator should know or do about large banks and sizes.
 
+use proofgate_core::format_task_option;
+
 use crate::{status::ClusterStatus, weights::format_bank_count};
 
 /// A bank counts as large if its norm is this many times both the bound and the median.
@@ -10,14 +12,20 @@ pub fn list_advice(status: &ClusterStatus) -> Vec<String> {
     let unsized_count = (status.weights.as_ref()).map_or(0, |weights| weights.unsized_count);
     let missing_sizes = (unsized_count > 0).then(|| {
         format!(
-            "No size is signed for {}, so the weight is 1. Run `proofgate operator set-sizes FILE` again.",
-            format_bank_count(unsized_count)
+            "No size is signed for {}, so the weight is 1. Run {} again.",
+            format_bank_count(unsized_count),
+            format_set_sizes(status)
         )
     });
     describe_clipping(status)
         .into_iter()
         .chain(missing_sizes)
         .collect()
+}
+
+fn format_set_sizes(status: &ClusterStatus) -> String {
+    let option = format_task_option(status.task.as_deref());
+    format!("`proofgate operator set-sizes FILE{option}`")
 }
 
 fn describe_clipping(status: &ClusterStatus) -> Option<String> {
@@ -29,8 +37,11 @@ fn describe_clipping(status: &ClusterStatus) -> Option<String> {
     let has_weights =
         (status.weights.as_ref()).is_some_and(|weights| weights.bank_counts.len() > 1);
     let action = match has_weights {
-        true => "The weights compensate for that; keep the sizes up to date",
-        false => "If they have more data than the others, run `proofgate operator set-sizes FILE`",
+        true => "The weights compensate for that; keep the sizes up to date".into(),
+        false => format!(
+            "If they have more data than the others, run {}",
+            format_set_sizes(status)
+        ),
     };
     Some(format!(
         "In round {round}, {} lost over half of the update to clipping, and the largest kept at most {}%. {action}. Do not raise the bound, which is what limits attackers.",

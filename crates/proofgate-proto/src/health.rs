@@ -54,6 +54,7 @@ impl Health {
         let ended = (status.rounds.iter()).find(|round| round.model_hash.is_some());
         if let Some((round, reason)) = ended.and_then(|one| Some((one, one.abort_reason.as_ref()?)))
             && reason.get_replacement().is_none()
+            && !status.is_finished
         {
             // The reason ends the sentence, so its quotes and backslashes need no escapes.
             let reason = match reason {

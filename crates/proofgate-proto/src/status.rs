@@ -18,6 +18,9 @@ use crate::weights::WeightSummary;
 pub struct ClusterStatus {
     /// The cluster.
     pub cluster_id: Digest,
+    /// The name of the task, unless that is the default one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub task: Option<String>,
     /// The coordinator that answers.
     pub coordinator: CoordinatorId,
     /// The leader, while one answers it.
@@ -37,6 +40,9 @@ pub struct ClusterStatus {
     pub newcomer: Option<NewcomerStatus>,
     /// Whether the opening of rounds is paused.
     pub is_paused: bool,
+    /// Whether the task is finished, and its last round has ended.
+    #[serde(default)]
+    pub is_finished: bool,
     /// The number of enrolled banks.
     pub bank_count: u32,
     /// Their weights from the next round on, if an operator has signed sizes.

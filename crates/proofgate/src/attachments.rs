@@ -103,7 +103,7 @@ impl AttachedValues {
                     insert_once(&mut change.files, name, None)?
                 }
                 false => bail!(
-                    "--remove {name:?} names no attachment; `proofgate operator attach` lists them"
+                    "--remove {name:?} names no attachment; `proofgate operator attach` lists them, with --task for a further task"
                 ),
             }
         }

@@ -198,6 +198,7 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
         "rounds  {}",
         match (status.leader_silence_ms, status.is_paused) {
             (Some(_), _) => "stalled",
+            (None, true) if status.is_finished => "finished",
             (None, true) => "paused",
             (None, false) => "running",
         }
@@ -247,9 +248,12 @@ fn format_cluster(status: &ClusterStatus) -> Result<String, std::fmt::Error> {
         )?;
     }
     for alarm in &status.alarms {
+        let task = (alarm.task.as_ref()).map_or(String::new(), |name| {
+            format!(", task {}", name.escape_debug())
+        });
         writeln!(
             text,
-            "ALARM {} on {}: {}, {} s ago",
+            "ALARM {} on {}{task}: {}, {} s ago",
             alarm.kind.escape_debug(),
             alarm.node,
             quote_text(&alarm.message),

@@ -213,7 +213,8 @@ async fn await_round(bank: &Bank, base: Arc<Model>) -> anyhow::Result<Round> {
             expected,
             actual,
         }) => bail!(
-            "round {round} trains model {expected}, but --base is model {actual}; run `proofgate model get` and train again"
+            "round {round} trains model {expected}, but --base is model {actual}; run `proofgate model get{}` and train again",
+            proofgate_core::format_task_option(bank.get_session().get_task())
         ),
         round => Ok(round?),
     }

@@ -101,7 +101,7 @@ impl Operator {
                     }
                     if driver.must_pause() {
                         tracing::warn!(
-                            "the cluster is paused, and may lack confirmed orders; repeat those that `proofgate operator log` lacks, and then run `proofgate operator resume`"
+                            "the cluster is paused, and may lack confirmed orders; repeat those that `proofgate operator log` lacks, and then run `proofgate operator resume`, and the same with --task for each further task"
                         );
                     }
                     for round in driver.get_lost_rounds() {

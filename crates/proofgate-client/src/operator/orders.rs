@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use proofgate_core::{
-    Digest, ModelState, NamedTask, Signed,
+    Digest, ModelState, NamedTask, Signed, format_task_option,
     state::{Approvals, Operation, Order},
 };
 use proofgate_model::{Model, OptimizerState};
@@ -221,6 +221,13 @@ impl Operator {
             Ok(()) => {
                 self.save_confirmed_order(attempts.id).await;
                 Ok(operation)
+            }
+            // The log stores the cause, so its text cannot name the task.
+            Err(_) if task.is_some() && cause.contains("`proofgate operator") => {
+                Err(Error::OperationRefused(format!(
+                    "{cause}; an order of this task needs{}",
+                    format_task_option(task)
+                )))
             }
             Err(_) => Err(Error::OperationRefused(cause)),
         }

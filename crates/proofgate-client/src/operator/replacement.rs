@@ -52,6 +52,28 @@ impl Operator {
         }
     }
 
+    /// Checks that each rollback in `proposal` names what its round has certified.
+    pub async fn check_rollbacks(&self, proposal: &SignedProposal) -> Result<(), Error> {
+        for (task, operation) in proposal.operations.iter().map(Operation::split_task) {
+            let &Operation::ReplaceModel(ModelChange {
+                state,
+                source_round: Some(round),
+                ..
+            }) = operation
+            else {
+                continue;
+            };
+            let operator =
+                (self.select_task(task.map_or(DEFAULT_TASK_NAME, |it| &it.name))).await?;
+            if operator.get_certified_state(round).await?.0 != state {
+                return Err(Error::OperationRefused(
+                    OperationError::UncertifiedRollback(round).to_string(),
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Returns what `round` has certified, where 0 is the initial model. `files` are the encoded model and optimizer
     /// state, which are needed if the cluster no longer keeps them.
     pub async fn fetch_certified_model(

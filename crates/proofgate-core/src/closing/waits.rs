@@ -130,7 +130,7 @@ pub enum RoundAlarm {
     /// No round has started for a while, although rounds are not paused.
     NotOpening {
         /// What is missing.
-        missing: &'static str,
+        missing: String,
     },
 }
 
@@ -158,11 +158,16 @@ pub fn find_opening_stall(state: &ClusterState) -> Option<RoundAlarm> {
     } else if state.roster.banks.is_empty() {
         "an enrolled bank"
     } else if state.has_weight_overflow() {
-        "sizes whose total weight fits the modulus; run `operator set-sizes` or `operator remove-sizes`, or lower training.bits"
+        let option = crate::format_task_option(Some(state.get_task_name()));
+        &format!(
+            "sizes whose total weight fits the modulus; run `operator set-sizes FILE{option}` or `operator remove-sizes{option}`, or lower training.bits"
+        )
     } else {
         "the subset keys"
     };
-    Some(RoundAlarm::NotOpening { missing })
+    Some(RoundAlarm::NotOpening {
+        missing: missing.into(),
+    })
 }
 
 impl fmt::Display for RoundWait {

@@ -371,10 +371,10 @@ impl Driver {
         Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(0)))
     }
 
-    /// Lists the further tasks in whose committee the remaining members and `leavers` are no majority.
+    /// Lists the further tasks in whose committee `leavers` and the members that have answered are no majority.
     fn list_stranded_tasks(&self, leavers: &[Member]) -> impl Iterator<Item = &ClusterState> {
         self.state.tasks.values().filter(move |task| {
-            let seated = (self.list_remaining().chain(leavers)).filter(|it| has_seat(task, it));
+            let seated = (self.asked.iter().chain(leavers)).filter(|it| has_seat(task, it));
             seated.count() < task.committees.get_latest().get_majority()
         })
     }

@@ -25,7 +25,7 @@ use crate::{
     AbortReason, AcceptanceBatch, Announcement, Certificate, Committee, CommitteeChain, Consortium,
     CoordinatorId, Digest, Endorsed, ModelState, Principal, RoundResult, Signed, Statement,
     encoding,
-    state::{OperatorChain, Order, OrderedState},
+    state::{ClusterState, Operation, OperatorChain, Order, OrderedState},
 };
 
 /// What an operator's order says. The caller verifies the order.
@@ -296,6 +296,32 @@ impl Signer {
             committee_change: record.committee_change.as_deref().cloned(),
             order_record: self.order_record.clone(),
         }
+    }
+
+    /// Returns whether this signer has joined before the latest eviction, and has accepted an announcement of its first
+    /// round that the eviction has dropped without asking it. An eviction that completes a successor asks only the
+    /// previous committee. No other member drops a promise this way, so two majorities still share one that keeps its own.
+    pub(super) fn has_unsettled_newcomer_promise(&self, state: &ClusterState) -> bool {
+        let (record, id) = (&self.record, self.keys.id);
+        let is_first_round = || {
+            let previous_round = record.signed_state.round.saturating_sub(1);
+            let joins = |order: &Arc<Signed<Order>>| {
+                matches!(&order.statement.operation,
+                    Operation::AddCoordinator(new) | Operation::ReplaceCoordinator { new, .. } if new.id == id)
+            };
+            let orders = state.operator_chain.get_orders().iter().rev();
+            let mut before_eviction =
+                orders.skip_while(|it| !matches!(it.statement.operation, Operation::Evict(_)));
+            (self
+                .committees
+                .get_for_round(previous_round)
+                .find_member(id))
+            .is_none()
+                && before_eviction.any(joins)
+        };
+        record.signed_state.freeze.is_none()
+            && (record.announcement.as_ref()).is_some_and(|it| state.predates_eviction(it))
+            && is_first_round()
     }
 
     /// Seals no round after `last_round` until the next call or a crash; `None` ends the limit.

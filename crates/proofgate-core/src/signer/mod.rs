@@ -167,16 +167,24 @@ impl Signer {
         }
         // A successor that was to take over a round has lost to the certificate of that round.
         if number != signed_state.round || is_new_committee {
-            *signed_state = SignedState {
-                committee_version: version,
-                freeze: signed_state.freeze,
-                round: number,
-                ..SignedState::default()
-            };
-            (self.record.certificate, self.record.successor, self.round) = (None, None, None);
-            self.record.announcement = None;
+            self.reset_promises(version, number);
         }
-        self.follow_orders(state)
+        self.follow_orders(state)?;
+        if self.has_unsettled_newcomer_promise(state) {
+            self.reset_promises(version, number);
+        }
+        Ok(())
+    }
+
+    fn reset_promises(&mut self, committee_version: u32, round: u64) {
+        self.record.signed_state = SignedState {
+            committee_version,
+            freeze: self.record.signed_state.freeze,
+            round,
+            ..SignedState::default()
+        };
+        (self.record.certificate, self.record.successor, self.round) = (None, None, None);
+        self.record.announcement = None;
     }
 
     /// Records the promise that a signature on `subject` makes, and returns what to sign.

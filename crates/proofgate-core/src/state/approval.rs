@@ -155,7 +155,8 @@ impl OperatorChain {
 }
 
 impl Operation {
-    /// Returns whether this operation could undo `other`, of which its approvers did not know.
+    /// Returns whether this operation could undo `other`, of which its approvers did not know. Stored chains replay
+    /// by this rule, so a stricter one belongs in `is_superseded_by`.
     pub(super) fn overwrites(&self, other: &Self) -> bool {
         use Operation::*;
         match (self, other) {

@@ -53,6 +53,8 @@ pub enum AuthorityError {
     MissingApprovedOrder,
     #[error("a later approved order has set the same value; propose it again")]
     Superseded,
+    #[error("the seat of {0} is vacant; repeat `add-coordinator`, which then fills it")]
+    VacantSeat(Principal),
     #[error("the proposal has expired; propose it again")]
     Expired,
     #[error("an order without approvals has {0} bytes; the limit is {MAX_UNAPPROVED_ORDER_BYTES}")]
@@ -289,7 +291,7 @@ impl<'a> Authority<'a> {
         let next = remaining.first().ok_or(AuthorityError::NotTheNextStep)?;
         approvals.check_expiry(unix_time_s)?;
         self.check_step(next, approvals)?;
-        (remaining.iter()).try_for_each(|operation| self.check_current(operation, approvals))?;
+        (remaining.iter()).try_for_each(|operation| self.check_fresh(operation, approvals))?;
         (remaining.iter()).try_for_each(|it| self.check_quorum(it, &self.list_approvers(approvals)))
     }
 
@@ -419,13 +421,22 @@ impl<'a> Authority<'a> {
     pub(crate) fn check_current(
         &self,
         operation: &Operation,
+        approvals: &Approvals,
+    ) -> Result<(), AuthorityError> {
+        self.check_later_orders(approvals, |later| operation.overwrites(later))
+    }
+
+    /// Checks that the chain has the approved orders that the approvers knew, and no later one for which `supersedes` holds.
+    pub(super) fn check_later_orders(
+        &self,
         Approvals { proposal, .. }: &Approvals,
+        supersedes: impl Fn(&Operation) -> bool,
     ) -> Result<(), AuthorityError> {
         let approved = Vec::from_iter(self.chain.list_approved_orders());
         let later = (approved.get(proposal.approved_order_count as usize..))
             .ok_or(AuthorityError::MissingApprovedOrder)?;
         let is_overwritten = |order: &&Order| {
-            !order.is_step_of(proposal) && operation.overwrites(order.get_signed_operation())
+            !order.is_step_of(proposal) && supersedes(order.get_signed_operation())
         };
         match later.iter().any(is_overwritten) {
             true => Err(AuthorityError::Superseded),

@@ -60,6 +60,7 @@ mod roster;
 mod round;
 mod round_orders;
 mod sizes;
+mod staleness;
 mod state_check;
 mod state_error;
 mod subject;

@@ -85,6 +85,8 @@ pub enum OperationError {
     NotEnded(u64),
     #[error("the promoted model is not the one that round {0} has certified")]
     UncertifiedModel(u64),
+    #[error("the model of the rollback is not the one that round {0} has certified")]
+    UncertifiedRollback(u64),
     #[error("the tag is {0:?}; expected 1 to 64 ASCII letters, digits, '-', '_' or '.'")]
     InvalidTag(String),
     #[error("one of the keys is that of the enrolled bank {0}; revoke that bank instead")]

@@ -150,11 +150,17 @@ impl OperatorChain {
         })
     }
 
-    /// Returns whether an order has set the settings.
-    pub fn has_settings(&self) -> bool {
+    /// Returns the settings of the latest order that sets them.
+    pub fn find_settings(&self) -> Option<&RoundSettings> {
         self.orders
             .iter()
-            .any(|order| get_settings(order).is_some())
+            .rev()
+            .find_map(|order| get_settings(order))
+    }
+
+    /// Returns whether an order has set the settings.
+    pub fn has_settings(&self) -> bool {
+        self.find_settings().is_some()
     }
 
     /// Returns the settings of the round of `announcement`, and then all later ones. `None` means that

@@ -102,7 +102,12 @@ impl ClusterState {
 
     /// Returns whether `round` opened before the latest eviction. Its ledger then holds only receipts.
     pub fn is_restored(&self, round: &Round) -> bool {
-        let Some(named_head) = round.announcement.statement.operator_chain else {
+        self.predates_eviction(&round.announcement.statement)
+    }
+
+    /// Returns whether `announcement` names neither the latest eviction, if there is one, nor a later order.
+    pub(crate) fn predates_eviction(&self, announcement: &crate::Announcement) -> bool {
+        let Some(named_head) = announcement.operator_chain else {
             return self.get_epoch() > 0;
         };
         let mut head = self.operator_chain.get_head();

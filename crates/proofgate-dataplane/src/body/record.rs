@@ -219,9 +219,8 @@ impl Record {
             && !self.is_discarded()
         {
             self.discard();
-            let (bank, round) = (self.header.bank, self.header.round);
-            let message =
-                format!("the stored body of bank {bank} in round {round} is corrupt: {cause}");
+            let (bank, round) = (self.header.bank, self.header.get_round_id());
+            let message = format!("the stored body of bank {bank} in {round} is corrupt: {cause}");
             self.resources.observer.raise_alarm("corrupt_body", message);
         }
         result.ok()

@@ -45,9 +45,12 @@ pub(super) async fn load_model(
         return Ok(refusal);
     }
     let (_, operation) = order.statement.operation.split_task();
-    if let Operation::Promote(promotion) = operation
-        && let Err(error) = api.applied.read().check_promotion(promotion)
-    {
+    let checked = match operation {
+        Operation::Promote(promotion) => api.applied.read().check_promotion(promotion),
+        Operation::ReplaceModel(change) => api.applied.read().check_rollback(change),
+        _ => Ok(()),
+    };
+    if let Err(error) = checked {
         return Ok(OrderOutcome::Refused(error.to_string()));
     }
     let [model_bytes, state_bytes] = match chunks.read_chunk().await? {
@@ -86,10 +89,8 @@ pub(super) async fn load_model(
     let dimension = match *operation {
         Operation::LoadModel { dimension, .. } => dimension,
         Operation::ReplaceModel(change) => {
-            if let Some(round) = change.source_round {
-                let applied = api.applied.read();
-                let certified = applied.get_certificate(round).map(|it| it.statement.state);
-                expected.profile = certified.unwrap_or(state).profile;
+            if change.source_round.is_some() {
+                expected.profile = state.profile;
             }
             change.dimension
         }

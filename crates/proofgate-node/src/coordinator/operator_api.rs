@@ -324,6 +324,7 @@ impl OperatorApi {
             }
             (approvals, _) => (state.get_authority().check_order(order))
                 .and((approvals.iter()).try_for_each(|it| it.check_expiry(get_unix_time_s())))
+                .and_then(|()| state.check_new_order(&statement.operation, approvals.as_ref()))
                 .err()?
                 .to_string(),
         };

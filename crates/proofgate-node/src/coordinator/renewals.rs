@@ -21,7 +21,7 @@ const FORMAT_VERSION: u8 = 1;
 pub(super) struct RenewalStore {
     node: Arc<Node>,
     applied: Arc<AppliedState>,
-    /// The certificate of each principal that lasts longest, as PEM.
+    /// The valid certificate of each principal that lasts longest, as PEM.
     renewals: Mutex<Arc<BTreeMap<Principal, String>>>,
     /// Held while the file is written.
     path: Mutex<PathBuf>,
@@ -111,12 +111,18 @@ impl RenewalStore {
                         "the certificate of {principal} is not for its enrolled or pinned key"
                     )));
                 }
-                let held = renewals
-                    .get(&principal)
-                    .and_then(|it| CertificateChain::parse(it).ok());
-                if held.is_none_or(|held| held.subject != subject || held.expiry <= expiry) {
-                    renewals.insert(principal, pem);
+                // One operator's key must not displace a renewal by an earlier certificate, which is public.
+                let outlasts = |held: &String| {
+                    CertificateChain::parse(held)
+                        .is_ok_and(|it| it.subject == subject && it.expiry > expiry)
+                        && self.node.identity.verify_certificates(held).is_ok()
+                };
+                if renewals.get(&principal).is_some_and(outlasts) {
+                    return Err(Status::invalid_argument(format!(
+                        "a valid certificate of {principal} that lasts longer is published; leave this one out"
+                    )));
                 }
+                renewals.insert(principal, pem);
             }
             let bytes = encoding::encode_versioned(FORMAT_VERSION, &renewals);
             *self.renewals.lock() = renewals.into();

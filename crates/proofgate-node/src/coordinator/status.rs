@@ -67,6 +67,7 @@ impl ClusterSource for StatusReporter {
             .max(state.certificates.len() as u64);
         ClusterStatus {
             cluster_id: self.node.consortium.cluster_id,
+            task: (state.operator_chain.find_task()).map(|task| task.name.clone()),
             coordinator: self.node.get_coordinator_id(),
             leader: leader.filter(|_| has_leader),
             term,
@@ -86,6 +87,7 @@ impl ClusterSource for StatusReporter {
                 has_caught_up: state.awaited_newcomer.is_none(),
             }),
             is_paused: state.round_limit == Some(0),
+            is_finished: state.has_ended(),
             bank_count: state.roster.banks.len() as u32,
             weights: (state.resolve_next_sizes())
                 .map(|sizes| WeightSummary::new(&sizes, state.roster.banks.keys().copied())),
@@ -165,9 +167,12 @@ impl StatusReporter {
                     && !exclusions.drained_nodes.contains(node)
                     && !state.roster.is_revoked(*node)
             });
+        // A leaver is listed only for a task in which it has a seat.
+        let reporting = (view.ingest.iter().map(|ingest| ingest.endpoint.principal))
+            .filter(|&node| state.list_leavers().all(|leaver| node != leaver.id.into()));
         let nodes: BTreeSet<_> = registered
             .chain(committee.members.iter().map(|member| member.id.into()))
-            .chain(view.ingest.iter().map(|ingest| ingest.endpoint.principal))
+            .chain(reporting)
             .chain(view.verifiers.iter().map(|&(node, _)| node))
             .collect();
         let describe_node = |node: Principal| {
@@ -210,7 +215,7 @@ fn find_metric_alarm(coordinator: Principal, state: &ClusterState) -> Option<Ala
         });
         format!("{} is {latest}, and was {best}", metric.name)
     }));
-    (!parts.is_empty()).then(|| Alarm {
+    (!parts.is_empty() && !state.has_ended()).then(|| Alarm {
         node: coordinator,
         kind: "metric_worsened".into(),
         message: parts.join("; "),

@@ -8,7 +8,7 @@ use std::{
 
 use parking_lot::Mutex;
 use proofgate_core::{
-    BankId, LatestRounds, Principal, RoundId,
+    BankId, DEFAULT_TASK_NAME, LatestRounds, Principal, RoundId,
     timeouts::{CALL_TIMEOUT, NODE_LOST_TIMEOUT, STALL_TIMEOUT},
 };
 use proofgate_proto::upload::Upload;
@@ -134,8 +134,12 @@ impl Ingest {
         };
         if is_unreachable {
             let names = self.unreachable_nodes.record_failure(round, node, bank)?;
+            let task = match state.view.get_task(round.task).name.as_str() {
+                DEFAULT_TASK_NAME => String::new(),
+                name => format!(" of task {name}"),
+            };
             let message = format!(
-                "round {}: at least {MIN_BANK_COUNT} banks uploaded here because they got no answer from {}, although the leader does; check the firewall and the advertised address there",
+                "round {}{task}: at least {MIN_BANK_COUNT} banks uploaded here because they got no answer from {}, although the leader does; check the firewall and the advertised address there",
                 round.number,
                 names.join(", ")
             );

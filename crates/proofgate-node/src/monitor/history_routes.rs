@@ -49,7 +49,7 @@ pub(super) fn create_router(bank_audience: MonitorAudience) -> Router<Arc<Monito
         if !bank_audience.includes(client.ip()) {
             return Err((
                 StatusCode::FORBIDDEN,
-                "monitor_bank_outcomes hides single banks from this client; use `proofgate status --bank`\n",
+                "monitor_bank_outcomes hides single banks from this client; use `proofgate status --bank`, with --task for a further task\n",
             ));
         }
         let read = move |history: &dyn ClusterSource| {

@@ -142,7 +142,7 @@ fn merge_settings(
         };
         ensure!(
             known.is_some() || is_table().is_ok(),
-            "--unset {key:?} names no setting; `proofgate operator settings` prints them, and a key in a table is written as training.bits"
+            "--unset {key:?} names no setting; `proofgate operator settings` prints them, with --task for a further task, and a key in a table is written as training.bits"
         );
         remove_key(&mut table, &path);
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use proofgate_client::{Error, Operator, ReplacementProgress};
 use proofgate_core::{
-    Digest, ModelState, Refusal,
+    Digest, ModelState, NamedTask, Refusal, format_task_option,
     state::{CheckpointPolicy, Operation},
     text::quote_text,
 };
@@ -157,7 +157,7 @@ pub async fn load_model(
     if have_rounds_begun(operator).await? {
         check_idle(operator, after_current_round).await?;
         let progress = operator.replace_model(&model, &optimizer_state).await?;
-        print_progress(&description, progress)?;
+        print_progress(&description, progress, operator.get_session().get_task())?;
     } else {
         operator.load_model(&model, &optimizer_state).await?;
         print_line(format_args!("done: {description}"))?;
@@ -195,6 +195,7 @@ impl RollbackOptions {
     pub async fn run(self, operator: &Operator) -> anyhow::Result<()> {
         let round = self.round;
         let files = (self.export.as_deref()).map(|path| read_exported_model(path, round));
+        let task = operator.get_session().get_task();
         match operator.roll_back(round, files.transpose()?).await {
             Err(Error::Refused(Refusal::Expired { .. })) if round == 0 && self.export.is_some() => {
                 bail!(
@@ -205,21 +206,27 @@ impl RollbackOptions {
                 if round <= operator.get_session().get_ended_round() =>
             {
                 bail!(
-                    "the cluster does not keep the model of round {round}. `proofgate operator checkpoints` lists those that it keeps, and --export reads one from an export"
+                    "the cluster does not keep the model of round {round}. `proofgate operator checkpoints{}` lists those that it keeps, and --export reads one from an export",
+                    format_task_option(task)
                 )
             }
-            progress => print_progress(&format!("roll back to round {round}"), progress?),
+            progress => print_progress(&format!("roll back to round {round}"), progress?, task),
         }
     }
 }
 
-pub fn print_progress(description: &str, progress: ReplacementProgress) -> anyhow::Result<()> {
+pub fn print_progress(
+    description: &str,
+    progress: ReplacementProgress,
+    task: Option<&NamedTask>,
+) -> anyhow::Result<()> {
     print_line(match progress {
         ReplacementProgress::Certified(round) => {
             format!("done: {description}; round {round} certifies it, and the next round trains it")
         }
         ReplacementProgress::AwaitsRound(round) => format!(
-            "ordered: {description}, once round {round} has ended; `proofgate operator abort {round} --reason TEXT` ends it now"
+            "ordered: {description}, once round {round} has ended; `proofgate operator abort {round}{} --reason TEXT` ends it now",
+            format_task_option(task)
         ),
     })
 }

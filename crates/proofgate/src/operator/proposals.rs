@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use proofgate_client::{Operator, Proposals};
 use proofgate_core::{
-    DEFAULT_TASK_NAME, Digest, ModelState, OperatorRole, RoundSettings, encoding,
+    DEFAULT_TASK_NAME, Digest, ModelState, OperatorRole, encoding,
     state::{AuthorityError, Operation, OperationError, Promotion, SignedProposal},
     text::escape_text,
 };
@@ -136,6 +136,7 @@ impl ApproveOptions {
         let approved_count = state.operator_chain.list_approved_orders().count() as u64;
         check_approved_count(&proposal, approved_count)?;
         // Nobody can compare a hash by eye with that of a round.
+        operator.check_rollbacks(&proposal).await?;
         for (task, promotion) in list_own_promotions(&proposal)? {
             let (round, operator) = (promotion.round, operator.select_task(task).await?);
             ensure!(
@@ -303,7 +304,13 @@ async fn apply_proposal(
         format!("proposal {id} stays approved, for `proofgate operator apply` or `withdraw`, and is not complete")
     })?;
     match operator.follow_proposed_change(proposal).await? {
-        Some(progress) => models::print_progress(&proposal.operations[0].to_string(), progress),
+        Some(progress) => {
+            let change = proposal
+                .operations
+                .last()
+                .context("the proposal is empty")?;
+            models::print_progress(&change.to_string(), progress, change.split_task().0)
+        }
         None => (proposal.operations.iter()).try_for_each(super::print_done),
     }
 }
@@ -378,9 +385,12 @@ fn print_proposal(proposal: &SignedProposal, proposals: Option<&Proposals>) -> a
         if let ((task, Operation::Configure(new)), Some(Proposals { state, .. })) =
             (operation.split_task(), proposals)
         {
-            // An earlier step may create the task.
-            let state = task.map_or(Some(state), |task| state.find_task(task.id));
-            let old = state.map_or_else(RoundSettings::default, |state| state.settings.clone());
+            // A task has no settings before the proposal that creates it.
+            let chain = state.operator_chain.to_view(task.map(|task| task.id));
+            let old = match task {
+                Some(_) => chain.find_settings().cloned().unwrap_or_default(),
+                None => state.settings.clone(),
+            };
             (describe_differences(&old, new)?.iter())
                 .try_for_each(|it| print_line(format_args!("  changes {}", escape_text(it))))?;
         }

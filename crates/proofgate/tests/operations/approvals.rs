@@ -51,7 +51,7 @@ pub fn format_addition(shell: &Shell, options: &str) -> String {
     format!("add-operator '{directory}/identity/identity.crt' {options}")
 }
 
-fn open_operator(shell: &Shell) -> Operator {
+pub fn open_operator(shell: &Shell) -> Operator {
     Operator::open(&OperatorConfig::load(&shell.directory.join("operator.toml")).unwrap()).unwrap()
 }
 

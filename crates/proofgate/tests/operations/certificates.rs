@@ -265,6 +265,18 @@ async fn the_authority_is_rotated_without_losing_a_round() {
     let root = Shell::new(old_authority.join("rotation"));
     let root_path = root.directory.display();
     let mut load = Load::start(&cluster).await;
+    let publish_renewal = |authority: &str, validity: &str| {
+        format!(
+            "proofgate ca renew ../banks/2/identity/identity.crt --authority '{authority}' --validity {validity} --output renewed.pem
+            proofgate operator publish-certificates renewed.pem"
+        )
+    };
+    let (operator, old_path) = (&cluster.operator_shell, old_authority.to_str().unwrap());
+    operator.run_script(&publish_renewal(old_path, "900d"));
+    operator.expect_error(
+        &publish_renewal(old_path, "800d"),
+        "bank-2 that lasts longer",
+    );
     cluster
         .get_bank_shell(1)
         .run_script("cp identity/identity.crt old.crt");
@@ -294,6 +306,11 @@ async fn the_authority_is_rotated_without_losing_a_round() {
         }
         load.wait_for_rounds(1).await;
     }
+
+    // It replaces the renewal of the removed authority, which expires later.
+    operator.run_script(&publish_renewal(&format!("{root_path}/new"), "800d"));
+    let listed = cluster.run_operator("certificates");
+    assert_eq!(listed.matches("; a renewal until ").count(), 1, "{listed}");
 
     let shell = cluster.get_bank_shell(1);
     let get_model = "proofgate model get --timeout 2s --output model.safetensors";

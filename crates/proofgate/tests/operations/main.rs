@@ -33,6 +33,7 @@ mod rounds;
 mod salvage;
 mod setup;
 mod sizes;
+mod stale_proposals;
 mod support;
 mod task_faults;
 mod tasks;

@@ -390,3 +390,29 @@ async fn the_page_shows_a_drained_voter_that_is_down_and_a_leader_without_a_majo
         .wait_for_text("#nodes", &["coordinator-3 site 3 down"])
         .await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs chromium on PATH"]
+async fn alarms_and_commands_name_their_task() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    crate::tasks::write_task_files(&cluster.operator_shell, &create_long_settings());
+    cluster.run_operator(crate::tasks::CREATE_WIRE);
+    cluster.run_operator("task finish wire");
+    let mut browser = Browser::start().await;
+    let url = get_url(&cluster, parse_principal("coordinator-1"));
+    browser.open_page(format!("{url}?task=wire")).await;
+    browser.wait_for_text("#remaining", &["Finished"]).await;
+    let link = browser.evaluate_script("document.getElementById('status-link').href");
+    assert_eq!(link.await, format!("{url}status.json?task=wire"));
+    let script = r#"(async () => {
+        const [overview, details] = await Promise.all(["./overview.js", "./details.js"].map((path) => import(path)));
+        const alarm = { node: "coordinator-1", kind: "metric_worsened", message: "auc", age_s: 0 };
+        overview.renderAlarms([alarm, { ...alarm, task: "wire" }]);
+        const status = { phase: "open", times: {}, delays: [], accepted_count: 0, bank_count: 1 };
+        details.renderRoundDetail(8, { status, groups: [] }, 8);
+        return ["alarms", "groups"].map((id) => document.getElementById(id).textContent).join();
+    })()"#;
+    let text = browser.evaluate_script(script).await.to_string();
+    assert_contains(&text, "coordinator-1, task wire: auc");
+    assert_contains(&text, "proofgate status --round 8 --task wire");
+}

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, fs};
 
-use proofgate_client::{Bank, EndedRound};
+use proofgate_client::{Bank, EndedRound, Round};
 use proofgate_core::{CoordinatorId, Principal, Role, RoundSettings, TaskId};
 use proofgate_sim::workload::Topology;
 use proofgate_transport::Code;
@@ -216,8 +216,8 @@ async fn task_publishes_through_failures_while_another_stalls_and_aborts() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn task_that_has_yet_to_hand_over_survives_the_eviction_of_another_member() {
+/// Replaces coordinator 2 of 4, and keeps it running. The task `wire` has one receipt in a round of the old committee.
+async fn start_lagging_task() -> (TestCluster, Vec<Bank>, Round, Principal) {
     let topology = Topology {
         coordinators: 4,
         verifiers: 0,
@@ -237,7 +237,42 @@ async fn task_that_has_yet_to_hand_over_survives_the_eviction_of_another_member(
         session.get_committees().get_latest().version == 1
     })
     .await;
+    (cluster, wire, round, new)
+}
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn task_that_has_yet_to_hand_over_survives_the_loss_of_another_member() {
+    let (cluster, wire, ..) = start_lagging_task().await;
+    cluster.kill_node(parse_principal("coordinator-3"));
+    let operator = cluster.operator.select_task("wire").await.unwrap();
+    wait_until(
+        "the leader has seen the loss, and hears the leaver",
+        async || {
+            let nodes = operator.get_status().await.unwrap().nodes;
+            let down = nodes.iter().filter(|node| !node.is_up && !node.is_unknown);
+            down.map(|node| node.node)
+                .eq([parse_principal("coordinator-3")])
+        },
+    )
+    .await;
+    complete_round(&wire[1..]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn eviction_settles_a_task_with_the_leaver_while_a_member_is_down() {
+    let (cluster, wire, round, _) = start_lagging_task().await;
+    cluster.kill_node(parse_principal("coordinator-3"));
+    cluster.run_operator("evict coordinator-999 --non-member");
+    let end = wire[0].await_round_end(&round).await.unwrap();
+    assert!(end.certificate.statement.get_publication().is_none());
+    let round = wire[0].await_next_round().await.unwrap();
+    (wire[0].submit(&round, vec![5_i16; DIMENSION]).await).unwrap();
+    complete_round(&wire[1..]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn task_that_has_yet_to_hand_over_survives_the_eviction_of_another_member() {
+    let (cluster, wire, round, new) = start_lagging_task().await;
     cluster.pause_node(parse_principal("coordinator-3"));
     cluster.run_operator("evict coordinator-3");
     let end = wire[0].await_round_end(&round).await.unwrap();

@@ -89,6 +89,10 @@ impl Leader {
             exclusions_version: state.get_exclusions_version(),
             ..View::default()
         };
+        // A leaver votes, signs for the tasks that have yet to hand over, and serves its bodies. It takes no new one.
+        let leavers = Vec::from_iter(state.list_leavers().map(get_endpoint));
+        let members = [&view.coordinators[..], &leavers].concat();
+        let find_member = |node| members.iter().find(|it| it.principal == node);
         let listed = (pool.nodes.iter())
             .filter(|((node, _), _)| !exclusions.revoked_principals.contains(node));
         let late_coordinators =
@@ -114,7 +118,11 @@ impl Leader {
             let is_unreadable =
                 pool.unreadable_holders.contains(&node) || unverified_holders.contains(&node);
             let faults = [
-                (Cause::Drained, exclusions.drained_nodes.contains(&node)),
+                (
+                    Cause::Drained,
+                    exclusions.drained_nodes.contains(&node)
+                        || leavers.iter().any(|it| it.principal == node),
+                ),
                 (
                     Cause::NoVote,
                     raft_id.is_none_or(|id| !view.voters.contains(&id)),
@@ -146,11 +154,7 @@ impl Leader {
                 .nodes
                 .get(&(it.node, Kind::Ingest))
                 .and_then(|it| it.1.ingest.as_ref());
-            load.is_none_or(|it| it.address.is_some())
-                || view
-                    .coordinators
-                    .iter()
-                    .any(|member| member.principal == it.node)
+            load.is_none_or(|it| it.address.is_some()) || find_member(it.node).is_some()
         };
         let observations = Vec::from_iter(observations.filter(is_callable));
         let uptime = pool.started_at.elapsed();
@@ -180,12 +184,7 @@ impl Leader {
             }
             match (kind, &heartbeat.ingest) {
                 (Kind::Ingest, Some(load)) => {
-                    let member = view
-                        .coordinators
-                        .iter()
-                        .find(|member| member.principal == node)
-                        .cloned();
-                    let endpoint = member.or_else(|| {
+                    let endpoint = find_member(node).cloned().or_else(|| {
                         load.address.clone().map(|address| Endpoint {
                             principal: node,
                             address,

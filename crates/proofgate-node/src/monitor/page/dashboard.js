@@ -2,7 +2,7 @@
 
 import { renderArrivals, renderTrends } from "./charts.js";
 import { renderBank, renderRefusals, renderRoundDetail } from "./details.js";
-import { formatCount, formatTime, getElement, hasEnded, setChildren } from "./elements.js";
+import { formatCount, formatTime, getElement, hasEnded, setChildren, TASK_NAME } from "./elements.js";
 import { renderAlarms, renderCurrentRound, renderHealth, renderNodes, renderPastRounds, renderTasks, renderWeights } from "./overview.js";
 
 const POLL_INTERVAL_MS = 500;
@@ -17,7 +17,6 @@ const HISTORY_RETRY_MS = 2000;
 /** Twice what a coordinator records. */
 const MAX_ROUND_COUNT = 10080;
 const PAGE_ROW_COUNT = 10;
-const TASK_NAME = new URLSearchParams(location.search).get("task");
 
 /** The ended rounds that this tab has seen. `latestNumber` is the newest one that a status has listed. */
 const createHistory = (clusterId) => ({ clusterId, rounds: new Map(), latestNumber: 0, fetchAt: 0, intervalMs: HISTORY_INTERVAL_MS, isFetching: false, fetchCount: 0 });
@@ -83,7 +82,7 @@ async function fetchView() {
 }
 
 function renderView({ status: { node, health, alarms, waits, weights, advice, cluster, tasks }, selection, detail, outcomes }) {
-  document.title = `${health.level} · ${node} · proofgate`;
+  document.title = [health.level, cluster?.task, node, "proofgate"].filter(Boolean).join(" · ");
   renderHealth(health);
   renderAlarms(alarms);
   renderTasks(tasks, TASK_NAME ?? "default");
@@ -152,5 +151,6 @@ addEventListener("hashchange", () => {
   refreshPage();
 });
 setChildren("time-zone", `Times are in ${Intl.DateTimeFormat().resolvedOptions().timeZone}.`);
+if (TASK_NAME) getElement("status-link").search = new URLSearchParams({ task: TASK_NAME });
 showSelection();
 pollNode();

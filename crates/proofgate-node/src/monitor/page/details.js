@@ -2,7 +2,7 @@
 
 import {
   createBadge, createElement, createLink, createPhaseBadge, describeAbort, describeDelay, formatCount, formatDuration, formatNumber, formatShare,
-  formatTime, getReplacement, setChildren,
+  formatTime, getReplacement, setChildren, TASK_NAME,
 } from "./elements.js";
 
 /** Every other outcome is the reason of a refusal. */
@@ -81,7 +81,7 @@ export function renderRoundDetail(number, detail, latestNumber) {
     : round.model_hash && createElement("span", { class: "detail" }, "Model ", createElement("code", {}, round.model_hash)));
   setChildren("facts", ...listFacts(round).map(([name, value]) => createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))));
   setChildren("groups", ...(detail.groups.length ? createOutcomeItems(number, detail.groups)
-    : [createEmptyItem(`This address does not show single banks. Run: proofgate status --round ${number}`)]));
+    : [createEmptyItem(`This address does not show single banks. Run: proofgate status --round ${number}${TASK_NAME ? ` --task ${TASK_NAME}` : ""}`)]));
 }
 
 /** Renders the answer of `bank.json`, for round `number` or, if that is `null`, for the latest rounds. */

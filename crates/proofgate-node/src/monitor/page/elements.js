@@ -2,6 +2,9 @@
 
 const SVG_TAGS = ["circle", "line", "path", "polygon", "rect", "svg", "text", "title"];
 
+/** The task that the URL selects, or `null` for the default one. */
+export const TASK_NAME = new URLSearchParams(location.search).get("task");
+
 export const getElement = (id) => document.getElementById(id);
 export const formatCount = (count) => count.toLocaleString("en-US");
 export const formatNumber = (value) => value.toLocaleString("en-US", { maximumSignificantDigits: 4 });

@@ -37,11 +37,11 @@ export function renderTasks(tasks, selectedName) {
   setChildren("tasks", ...tasks.map(createTaskLink));
 }
 
-/** Shows one alarm of each recent kind, and folds all others into one line. */
+/** Shows one alarm of each recent kind and task, and folds all others into one line. */
 export function renderAlarms(alarms) {
   const sorted = alarms.toSorted((first, second) => first.kind.localeCompare(second.kind) || first.node.localeCompare(second.node));
   const isRecent = (alarm) => alarm.age_s < RECENT_ALARM_S;
-  const groups = [...Map.groupBy(sorted.filter(isRecent), (alarm) => alarm.kind).values()].slice(0, MAX_OPEN_ALARM_COUNT);
+  const groups = [...Map.groupBy(sorted.filter(isRecent), (alarm) => `${alarm.kind} ${alarm.task}`).values()].slice(0, MAX_OPEN_ALARM_COUNT);
   setChildren("alarms", ...groups.map((group) => createAlarmItem(group[0], group.length - 1)));
   const folded = sorted.filter((alarm) => !groups.some((group) => group[0] === alarm));
   const kinds = [...new Set(folded.map((alarm) => alarm.kind))];
@@ -67,7 +67,7 @@ export function renderCurrentRound(cluster, waits) {
   setChildren("round-title", round.round ? createLink({ round: round.round }, `Round ${round.round}`) : "No round yet");
   setChildren("phases", ...(isAborted ? ["aborted"] : PHASES).map((phase) =>
     createElement("li", {}, phase === round.phase ? createPhaseBadge(round) : phase)));
-  const activity = isOpen ? formatCountdown(round.remaining_ms) : !isIdle ? "Closing" : cluster.is_paused ? "Paused" : "Opening";
+  const activity = isOpen ? formatCountdown(round.remaining_ms) : !isIdle ? "Closing" : cluster.is_finished ? "Finished" : cluster.is_paused ? "Paused" : "Opening";
   setText("remaining", isStalled ? "Stalled" : activity, isStalled ? "refused" : "");
   const notes = [
     isOpen && (isStalled ? `round time has stopped, ${formatCountdown(round.remaining_ms)} before the deadline` : "to the deadline"),

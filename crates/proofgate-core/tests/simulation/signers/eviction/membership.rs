@@ -169,3 +169,18 @@ fn revoking_a_bank_that_has_the_operators_key_denies_only_the_bank() {
     assert!(exclusions.is_revoked(BankId(1).into(), key));
     assert!(!exclusions.is_revoked(OPERATOR, key));
 }
+
+/// The leader holds a majority's signatures on the successor, and shows its first round to the newcomer alone.
+#[test]
+fn newcomer_drops_an_announcement_that_an_eviction_has_dropped_without_it() {
+    let (mut run, mut withheld) = sign_successor(|run| run.world.nodes[0].id);
+    let newcomer = run.replicas.len() - 1;
+    withheld.offer_keys();
+    run.replicas[newcomer].state = withheld.state.clone();
+    run.collect_signatures(&mut withheld, &[newcomer]);
+    let record = run.world.nodes[newcomer].signer.summarize_record();
+    assert!(record.announcement.is_some());
+    let state = answers::evict_leader(&mut run);
+    assert_eq!(state.committees.get_latest().version, 1);
+    run.publish_round(state);
+}
