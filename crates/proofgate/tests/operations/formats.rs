@@ -16,7 +16,7 @@ use crate::support::{
     read_model, wait_until,
 };
 
-fn extract_fixture(version: impl std::fmt::Display) -> (tempfile::TempDir, Shell) {
+pub fn extract_fixture(version: impl std::fmt::Display) -> (tempfile::TempDir, Shell) {
     let directory = tempfile::tempdir().unwrap();
     let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
     Shell::new(directory.path())
@@ -52,7 +52,7 @@ fn the_public_files_of_version_1_verify() {
 }
 
 /// Opens the fixture's cluster, which stopped in round 3.
-async fn open_fixture_cluster(shell: &Shell) -> LocalCluster {
+pub async fn open_fixture_cluster(shell: &Shell) -> LocalCluster {
     // The archived certificates expire, so the archived keys get new ones.
     let directory = ClusterDirectory::open(&shell.directory).unwrap();
     let authority = Authority::create(&directory.get_authority_path()).unwrap();
@@ -422,7 +422,7 @@ async fn a_cluster_of_version_3_completes_its_interrupted_round() {
 
 #[test]
 fn the_directories_of_earlier_releases_are_salvaged() {
-    for version in 1..=4 {
+    for version in 1..=5 {
         let (_directory, shell) = extract_fixture(version);
         let output = shell.run_script(
             "proofgate audit salvage . --unsigned --output salvaged

@@ -36,6 +36,7 @@ mod sizes;
 mod stale_proposals;
 mod support;
 mod task_faults;
+mod task_formats;
 mod tasks;
 mod tokens;
 mod trees;
