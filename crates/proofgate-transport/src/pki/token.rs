@@ -1,6 +1,10 @@
 //! An Ed25519 key in a PKCS#11 token, such as a hardware security module, named by an RFC 7512 URI.
 
-use std::{collections::BTreeMap, env, path::Path};
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    env,
+    path::Path,
+};
 
 use cryptoki::{
     context::{CInitializeArgs, CInitializeFlags, Pkcs11},
@@ -56,6 +60,8 @@ pub enum TokenError {
     WrongPin,
     #[error("the key in the token is not an Ed25519 key, or its public and private parts differ")]
     InvalidKey,
+    #[error("the URI now matches another key than the one that this process has opened")]
+    ChangedKey,
     #[error("the token has failed: {0}")]
     Token(#[from] Error),
 }
@@ -100,14 +106,23 @@ impl TokenUri {
     }
 
     fn open_module(&self) -> Result<Pkcs11, TokenError> {
-        let path = self.get_text("module-path").unwrap_or_default();
+        // A module may run threads until `C_Finalize`, so it is never unloaded.
+        static MODULES: Mutex<BTreeMap<String, Pkcs11>> = Mutex::new(BTreeMap::new());
+        let (path, mut modules) = (
+            self.get_text("module-path").unwrap_or_default(),
+            MODULES.lock(),
+        );
+        let mut load = || match modules.entry(path.clone()) {
+            Entry::Occupied(entry) => Ok(entry.get().clone()),
+            Entry::Vacant(entry) => Ok(entry.insert(Pkcs11::new(&path)?).clone()),
+        };
         let initialize = |module: Pkcs11| match module
             .initialize(CInitializeArgs::new(CInitializeFlags::OS_LOCKING_OK))
         {
             Ok(()) | Err(Error::Pkcs11(RvError::CryptokiAlreadyInitialized, _)) => Ok(module),
             Err(error) => Err(error),
         };
-        (Pkcs11::new(&path).and_then(initialize)).map_err(|error| TokenError::Module(path, error))
+        (load().and_then(initialize)).map_err(|error| TokenError::Module(path, error))
     }
 
     fn find_slot(&self, module: &Pkcs11) -> Result<Slot, TokenError> {
@@ -169,16 +184,25 @@ impl TokenUri {
 
 /// A private key that never leaves its token.
 pub(crate) struct TokenKey {
-    session: Mutex<Session>,
-    handle: ObjectHandle,
+    uri: TokenUri,
+    access: Mutex<KeyAccess>,
     public_key: VerifyingKey,
+}
+
+enum KeyAccess {
+    Open(Session, ObjectHandle),
+    /// The token has failed, and the next signature opens another session.
+    Lost,
+    /// A further attempt could lock the token.
+    PinRefused,
 }
 
 impl TokenKey {
     /// Finds the key of `uri`, and checks that it can sign.
     pub fn open(uri: &str) -> Result<Self, TokenError> {
         let uri = TokenUri::parse(uri)?;
-        Self::find_key(&uri, uri.open_session(false)?)
+        let session = uri.open_session(false)?;
+        Self::from_session(uri, session)
     }
 
     /// Does the same, but first generates a key that cannot be extracted, if the token has no object of that name.
@@ -201,10 +225,24 @@ impl TokenKey {
             let mechanism = Mechanism::EccEdwardsKeyPairGen;
             (uri.open_session(true)?).generate_key_pair(&mechanism, &public, &private)?;
         }
-        Self::find_key(&uri, session)
+        Self::from_session(uri, session)
     }
 
-    fn find_key(uri: &TokenUri, session: Session) -> Result<Self, TokenError> {
+    fn from_session(uri: TokenUri, session: Session) -> Result<Self, TokenError> {
+        let (handle, public_key) = Self::find_key(&uri, &session)?;
+        let access = Mutex::new(KeyAccess::Open(session, handle));
+        let key = Self {
+            uri,
+            access,
+            public_key,
+        };
+        key.sign_message(b"proofgate/key-check/v1").map(|_| key)
+    }
+
+    fn find_key(
+        uri: &TokenUri,
+        session: &Session,
+    ) -> Result<(ObjectHandle, VerifyingKey), TokenError> {
         let find_object = |class, name| {
             let template = [
                 Attribute::Class(class),
@@ -224,22 +262,42 @@ impl TokenKey {
             _ => None,
         };
         let public_key = public_key.and_then(|bytes| VerifyingKey::from_bytes(bytes).ok());
-        let key = Self {
-            session: Mutex::new(session),
-            handle,
-            public_key: public_key.ok_or(TokenError::InvalidKey)?,
-        };
-        key.sign_message(b"proofgate/key-check/v1").map(|_| key)
+        Ok((handle, public_key.ok_or(TokenError::InvalidKey)?))
     }
 
     pub fn get_public_key(&self) -> &VerifyingKey {
         &self.public_key
     }
 
-    /// Returns a signature on `message` that verifies.
+    /// Returns a signature on `message` that verifies. A token that is reset or removed ends its sessions, so a failure
+    /// opens another.
     pub fn sign_message(&self, message: &[u8]) -> Result<Signature, TokenError> {
         let mechanism = Mechanism::Eddsa(EddsaParams::new(EddsaSignatureScheme::Ed25519));
-        let bytes = self.session.lock().sign(&mechanism, self.handle, message)?;
+        let mut access = self.access.lock();
+        let signed = match &*access {
+            KeyAccess::Open(session, handle) => session.sign(&mechanism, *handle, message).ok(),
+            KeyAccess::Lost => None,
+            KeyAccess::PinRefused => return Err(TokenError::WrongPin),
+        };
+        let bytes = match signed {
+            Some(bytes) => bytes,
+            None => {
+                // The token may give the next session the number of this one, so this one is closed first.
+                *access = KeyAccess::Lost;
+                let session = self.uri.open_session(false).inspect_err(|error| {
+                    if matches!(error, TokenError::WrongPin) {
+                        *access = KeyAccess::PinRefused;
+                    }
+                })?;
+                let (handle, public_key) = Self::find_key(&self.uri, &session)?;
+                if public_key != self.public_key {
+                    return Err(TokenError::ChangedKey);
+                }
+                let bytes = session.sign(&mechanism, handle, message)?;
+                *access = KeyAccess::Open(session, handle);
+                bytes
+            }
+        };
         (Signature::from_slice(&bytes).ok())
             .filter(|signature| self.public_key.verify_strict(message, signature).is_ok())
             .ok_or(TokenError::InvalidKey)

@@ -110,3 +110,35 @@ async fn admin_in_a_token_approves_orders_evicts_and_exports() {
     );
     assert_contains(&output, "as operator-5 has exported it");
 }
+
+/// Returns a shell whose `$KEY` is behind `token_module.c`.
+fn create_wrapped_token(directory: &Path) -> Shell {
+    let shell = create_token(directory);
+    shell.write_file("module.c", include_str!("token_module.c"));
+    shell.run_script("cc -shared -fPIC -pthread -o module.so module.c -ldl");
+    let module = directory.join("module.so");
+    shell.with_variable(
+        "KEY",
+        format!("pkcs11:object=key?module-path={}", module.display()),
+    )
+}
+
+#[test]
+#[ignore = "needs SoftHSM"]
+fn module_that_runs_a_thread_stays_loaded() {
+    let directory = tempfile::tempdir().unwrap();
+    create_wrapped_token(directory.path()).run_script(
+        r#"for name in 1 2 3 4 5; do proofgate ca create --authority $name --key "$KEY"; done"#,
+    );
+}
+
+#[test]
+#[ignore = "needs SoftHSM"]
+fn key_signs_again_after_its_session_is_closed() {
+    let directory = tempfile::tempdir().unwrap();
+    create_wrapped_token(directory.path()).run_script(
+        r#"proofgate ca create --authority authority --key "$KEY"
+        proofgate identity request bank-1 > bank-1.csr; touch reset
+        proofgate ca sign --authority authority --role bank --output . bank-1.csr; test ! -e reset"#,
+    );
+}
