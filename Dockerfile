@@ -25,6 +25,8 @@ RUN groupadd --gid 10001 proofgate && useradd --uid 10001 --gid 10001 proofgate 
 USER 10001:10001
 
 FROM debian:bookworm-slim AS node
+# The client of an S3 archive does not start without root certificates.
+RUN apt-get update && apt-get install --yes --no-install-recommends ca-certificates && rm -r /var/lib/apt/lists/*
 COPY --from=binary /source/target/release/proofgate /usr/local/bin/
 RUN groupadd --gid 10001 proofgate && useradd --uid 10001 --gid 10001 proofgate && install -d -o proofgate -m 700 /etc/proofgate /var/lib/proofgate
 # Kubernetes can check `runAsNonRoot` only for a numeric user.

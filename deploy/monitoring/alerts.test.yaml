@@ -46,6 +46,7 @@ tests:
       - { series: 'proofgate_build_info{job="proofgate-test", instance="c", version="3"}', values: 1x30 }
       - { series: 'proofgate_archive_current_timestamp_seconds{job="proofgate", instance="stopped"}', values: 0x30 }
       - { series: 'proofgate_archive_current_timestamp_seconds{job="proofgate", instance="current"}', values: 0+60x30 }
+      - { series: 'proofgate_archive_current_timestamp_seconds{job="proofgate", instance="dead"}', values: 0+60x5 stale }
       - { series: 'proofgate_archive_gap{job="proofgate", instance="lacking"}', values: 1x30 }
       - { series: 'proofgate_archive_gap{job="proofgate", instance="retrying"}', values: 0x28 1x1 }
     promql_expr_test:
@@ -65,4 +66,5 @@ tests:
           - { value: 1, labels: '{alertname="ProofgateDiskAlmostFull", instance="full"}' }
           - { value: 1, labels: '{alertname="ProofgateMixedVersions"}' }
           - { value: 1, labels: '{alertname="ProofgateArchiveBehind", instance="stopped"}' }
+          - { value: 1, labels: '{alertname="ProofgateArchiveBehind", instance="dead"}' }
           - { value: 1, labels: '{alertname="ProofgateArchiveGap", instance="lacking"}' }

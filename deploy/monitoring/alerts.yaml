@@ -79,11 +79,14 @@ groups:
         annotations:
           summary: "The nodes run {{ $value }} different releases."
       - alert: ProofgateArchiveBehind
-        expr: time() - proofgate_archive_current_timestamp_seconds > 900
+        # The series ends with its process. The alert outlasts it for a day, or for 30 while its target is still scraped.
+        expr: >-
+          time() - max_over_time(proofgate_archive_current_timestamp_seconds[1d]) > 900
+          or (time() - max_over_time(proofgate_archive_current_timestamp_seconds[30d]) > 900 and on (job, instance) up == 0)
         for: 5m
         labels: { severity: critical }
         annotations:
-          summary: "The archive of {{ $labels.instance }} has not been current for 15 minutes. Rounds expire after retained_rounds."
+          summary: "The archive of {{ $labels.instance }} has not been current for 15 minutes. Rounds expire once the coordinators have no room for them."
       - alert: ProofgateArchiveGap
         expr: proofgate_archive_gap == 1
         for: 5m
