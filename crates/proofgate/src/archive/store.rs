@@ -6,7 +6,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use object_store::{
-    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig,
+    ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, WriteMultipart,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
     path::Path,
     prefix::PrefixStore,
@@ -20,6 +20,8 @@ use crate::{
     identity::list_visible_entries,
 };
 
+/// A larger object is sent in parts of this size. S3 takes 5 GiB in one request, which the proofs of a round can exceed.
+const PART_BYTES: usize = 1 << 30;
 /// The limit on one request, which may carry a model of 4 GiB.
 const DEFAULT_TIMEOUT: &str = "10m";
 const MAX_RETRY_COUNT: usize = 4;
@@ -95,7 +97,10 @@ impl Store {
                 }
                 Backend::Bucket(bucket) => {
                     let keys = (bucket.list(Some(&kind.into()))).map_ok(|it| it.location.into());
-                    anyhow::Ok(keys.try_collect().await?)
+                    let mut keys: Vec<String> = keys.try_collect().await?;
+                    // A console marks a directory with an empty object `kind/`, which is listed as `kind`.
+                    keys.retain(|key| key != kind);
+                    anyhow::Ok(keys)
                 }
             }
         };
@@ -128,14 +133,37 @@ impl Store {
                     .try_for_each(sync_directory)
                     .map_err(anyhow::Error::from)
             }
-            Backend::Bucket(bucket) => {
-                match (bucket.put_opts(&key.into(), bytes.into(), PutMode::Create.into())).await {
-                    Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => Ok(()),
-                    Err(error) => Err(error.into()),
-                }
-            }
+            Backend::Bucket(bucket) => put_object(bucket, &key.into(), bytes, PART_BYTES).await,
         };
         result.with_context(|| format!("cannot write {}/{key}", self.location))
+    }
+}
+
+/// Sends `bytes` in parts if they exceed `part_bytes`.
+async fn put_object(
+    bucket: &dyn ObjectStore,
+    path: &Path,
+    bytes: Bytes,
+    part_bytes: usize,
+) -> anyhow::Result<()> {
+    let length = bytes.len() as u64;
+    if bytes.len() > part_bytes {
+        let upload = bucket.put_multipart(path).await?;
+        let mut parts = WriteMultipart::new_with_chunk_size(upload, part_bytes);
+        parts.put(bytes);
+        return Ok(parts.finish().await.map(drop)?);
+    }
+    match (bucket.put_opts(path, bytes.into(), PutMode::Create.into())).await {
+        // The library also reports this for a conflict with a write that has not completed, and may never.
+        Err(error @ object_store::Error::AlreadyExists { .. }) => {
+            let found = bucket.head(path).await.map(|it| it.size);
+            ensure!(
+                found.is_ok_and(|it| it == length),
+                "the store reports a conflict, and has no such object of {length} bytes: {error}"
+            );
+            Ok(())
+        }
+        result => Ok(result.map(drop)?),
     }
 }
 
@@ -156,6 +184,8 @@ fn configure_bucket(builder: AmazonS3Builder, bucket: &str) -> anyhow::Result<Am
     );
     let timeout = std::env::var("AWS_TIMEOUT").unwrap_or(DEFAULT_TIMEOUT.into());
     let builder = builder.with_config(Client(ClientConfigKey::Timeout), timeout);
+    // A bucket with Object Lock refuses a write without a checksum.
+    let builder = builder.with_checksum_algorithm(object_store::aws::Checksum::SHA256);
     Ok(builder.with_bucket_name(bucket).with_retry(RetryConfig {
         max_retries: MAX_RETRY_COUNT,
         ..RetryConfig::default()
@@ -164,7 +194,90 @@ fn configure_bucket(builder: AmazonS3Builder, bucket: &str) -> anyhow::Result<Am
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        io::{BufRead, BufReader, Read, Write},
+        net::TcpListener,
+    };
+
     use super::*;
+
+    /// Serves each request on loopback with the status and the body that `answer` returns for its head and its length.
+    fn start_store(answer: fn(&str, usize) -> (u16, &'static str)) -> Box<dyn ObjectStore> {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let builder = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_access_key_id("id")
+            .with_secret_access_key("secret");
+        std::thread::spawn(move || {
+            for stream in listener.incoming() {
+                let (mut reader, mut head) = (BufReader::new(stream.unwrap()), String::new());
+                while reader.read_line(&mut head).unwrap() > 2 {}
+                let length = head
+                    .lines()
+                    .find_map(|it| it.strip_prefix("content-length: "));
+                let mut body = vec![0; length.map_or(0, |it| it.parse().unwrap())];
+                reader.read_exact(&mut body).unwrap();
+                let (status, body) = answer(&head, body.len());
+                let (length, stream) = (body.len(), reader.get_mut());
+                _ = write!(
+                    stream,
+                    "HTTP/1.1 {status} X\r\nconnection: close\r\netag: 1\r\ncontent-length: {length}\r\n\r\n{body}"
+                );
+            }
+        });
+        Box::new(
+            configure_bucket(builder, "rounds")
+                .unwrap()
+                .build()
+                .unwrap(),
+        )
+    }
+
+    #[tokio::test]
+    async fn conflict_counts_as_a_write_only_if_the_object_exists() {
+        let bucket = start_store(|head, _| match head.split_once(" HTTP").unwrap().0 {
+            "HEAD /rounds/present" => (200, "bytes"),
+            "HEAD /rounds/truncated" => (200, "b"),
+            "HEAD /rounds/absent" => (404, ""),
+            "PUT /rounds/absent" => (409, ""),
+            _ => (412, ""),
+        });
+        for (key, is_written) in [("present", true), ("truncated", false), ("absent", false)] {
+            let result = put_object(&bucket, &key.into(), "bytes".into(), PART_BYTES).await;
+            assert_eq!(result.is_ok(), is_written, "{key}: {result:?}");
+        }
+    }
+
+    #[tokio::test]
+    async fn each_write_has_a_checksum_and_fits_into_one_request() {
+        let bucket = start_store(|head, length| match head.split_once(" HTTP").unwrap().0 {
+            line if line.starts_with("PUT")
+                && (length > 4 || !head.contains("x-amz-checksum-sha256: ")) =>
+            {
+                (400, "")
+            }
+            line if line.contains("?uploads") => (200, "<R><UploadId>1</UploadId></R>"),
+            _ => (200, "<R><ETag>1</ETag></R>"),
+        });
+        for bytes in ["one", "three parts"] {
+            put_object(&bucket, &"key".into(), bytes.into(), 4)
+                .await
+                .unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn marker_of_a_directory_is_no_key() {
+        let bucket = start_store(|_, _| {
+            let body = "<R><Contents><Key>orders/</Key><Size>0</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents>\
+                <Contents><Key>orders/1</Key><Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified></Contents></R>";
+            (200, body)
+        });
+        let (backend, location) = (Backend::Bucket(bucket), String::new());
+        let keys = Store { backend, location }.list_keys("orders").await;
+        assert_eq!(keys.unwrap(), ["orders/1"]);
+    }
 
     #[test]
     fn bucket_needs_a_named_source_of_credentials() {
