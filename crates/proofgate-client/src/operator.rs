@@ -15,10 +15,7 @@ use proofgate_core::{
     state::{Operation, OrderedState, Promotion, Upgrade},
 };
 use proofgate_model::{Model, OptimizerState};
-use proofgate_proto::{
-    bank::ListOrders,
-    operator::{Administration, GetAdministration, GetChainHead, SignCharter},
-};
+use proofgate_proto::operator::{Administration, GetAdministration, GetChainHead, SignCharter};
 
 pub use self::{
     approvals::Proposals,
@@ -202,11 +199,16 @@ impl Operator {
     /// Returns the promotion of the model after `round` to `tag`. Round 0 is the initial model.
     pub async fn create_promotion(&self, round: u64, tag: &str) -> Result<Promotion, Error> {
         Promotion::check_tag(tag).map_err(|error| Error::OperationRefused(error.to_string()))?;
+        // The order that loads the model names it without the bounds that a restore adds.
+        let state = match self.get_ordered_state().await?.chain.find_initial_model() {
+            Some(state) if round == 0 => state,
+            _ => self.0.get_model_state(Some(round)).await?.0,
+        };
         Ok(Promotion {
             tag: tag.to_owned(),
             source_cluster: self.0.get_committees().get_latest().cluster_id,
             round,
-            state: self.get_certified_state(round).await?.0,
+            state,
         })
     }
 
@@ -225,13 +227,7 @@ impl Operator {
 
     /// Returns the result of the operators' chain on which a majority agrees.
     pub async fn get_ordered_state(&self) -> Result<OrderedState, Error> {
-        self.0.follow_committee().await?;
-        let orders = self
-            .0
-            .call_majority(ListOrders::default(), Schedule::BULK)
-            .await?;
-        OrderedState::replay(&self.0.0.consortium, &self.0.get_committees(), &orders)
-            .map_err(|violation| Error::Inconsistent(violation.to_string()))
+        self.0.get_ordered_state().await
     }
 
     /// Orders what version 1 has set up and the upgrade does not restate: revoked keys, drained nodes and

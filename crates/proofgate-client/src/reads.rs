@@ -7,11 +7,12 @@ use std::{
 
 use bytes::Bytes;
 use proofgate_core::{
-    Announcement, BlobRef, Certificate, Endorsed, ModelState, Refusal, Submission, state::Phase,
-    timeouts::POLL_DURATION,
+    Announcement, BlobRef, Certificate, Endorsed, ModelState, Refusal, Submission,
+    state::OrderedState, state::Phase, timeouts::POLL_DURATION,
 };
 use proofgate_proto::bank::{
-    AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, MAX_WAIT_MS, RoundEnd, RoundInfo,
+    AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, ListOrders, MAX_WAIT_MS,
+    RoundEnd, RoundInfo,
 };
 use proofgate_transport::Endpoint;
 
@@ -352,6 +353,14 @@ impl Session {
         }
     }
 
+    /// Returns the result of the operators' chain on which a majority agrees.
+    pub(crate) async fn get_ordered_state(&self) -> Result<OrderedState, Error> {
+        self.follow_committee().await?;
+        let orders = (self.call_majority(ListOrders::default(), Schedule::BULK)).await?;
+        OrderedState::replay(&self.0.consortium, &self.get_committees(), &orders)
+            .map_err(|violation| Error::Inconsistent(violation.to_string()))
+    }
+
     /// Returns the hashes of the model after `round`, and the nodes that serve it. Round 0 is the
     /// initial model, and `None` is the latest.
     pub async fn get_model_state(
@@ -380,6 +389,13 @@ impl Session {
                 return Err(Error::NotFound(format!(
                     "round {round} has not ended; the latest ended round is {ended_round}"
                 )));
+            }
+            // No round will sign the model of a task that is restored as finished, so the admins' order vouches for it.
+            0 if ended_round == 0 && info.is_task_finished => {
+                let ordered = Box::pin(self.get_ordered_state()).await?;
+                let model = (ordered.initial_model).filter(|_| ordered.chain.is_task_finished());
+                let error = || Error::NotFound("the task was finished without a model".into());
+                model.ok_or_else(error)?.0
             }
             0 if ended_round == 0 && info.current.is_none() => {
                 return Err(Error::NotFound(

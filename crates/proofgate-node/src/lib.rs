@@ -9,6 +9,7 @@ mod delivery;
 mod evidence;
 mod failpoint;
 mod files;
+mod held_rounds;
 mod history;
 mod ingest;
 mod leader_connection;

@@ -22,7 +22,9 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::{NodeConfig, monitor::Monitor, overload::CoordinatorOverload};
+use crate::{
+    NodeConfig, held_rounds::HeldRoundStore, monitor::Monitor, overload::CoordinatorOverload,
+};
 
 /// Hashing this much takes about 50 µs.
 const MAX_INLINE_WORK_BYTES: usize = 128 << 10;
@@ -44,6 +46,7 @@ pub(crate) struct Node {
     pub relays: Relays,
     pub monitor: Arc<Monitor>,
     pub overload: Arc<CoordinatorOverload>,
+    pub held_rounds: Arc<HeldRoundStore>,
     /// Set by the handler of SIGTERM and SIGINT itself, before any task has woken up.
     pub has_stop_signal: Arc<AtomicBool>,
 }
@@ -80,6 +83,7 @@ impl Node {
                 .with_relays(&relays)
         });
         Ok(Arc::new(Self {
+            held_rounds: Arc::new(HeldRoundStore::open(&config.data_directory)),
             config,
             consortium,
             identity,
@@ -111,6 +115,7 @@ impl Node {
             identity: self.identity.clone(),
             principal: self.principal,
             overload: self.overload.clone(),
+            held_rounds: self.held_rounds.clone(),
             incarnation: self.incarnation,
             revoked_coordinators: self.revoked_coordinators.clone(),
             client: self.client.to_task(Some(task)),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use proofgate_core::{
     AcceptanceBatch, Announcement, BankId, Certificate, Charter, Committee, CoordinatorId, Digest,
-    Endorsed, NodeRegistry, RoundSettings, Signed, TaskId,
+    Endorsed, NamedTask, NodeRegistry, RoundSettings, Signed, TaskId,
     eviction::MemberState,
     signer::{Eviction, Report, Resolution, SealProgress, SignedSettlement},
     state::{
@@ -31,7 +31,7 @@ define_rpcs! {
     GetChainHead -> Option<Digest>, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     FindOrder -> bool, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     Operate -> OrderOutcome, [Operator], proofgate_core::state::MAX_ORDER_BYTES, SMALL_MESSAGE_BYTES;
-    LoadModel -> OrderOutcome, [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    LoadModel -> OrderOutcome, [Operator], proofgate_core::state::MAX_PROPOSAL_BYTES, SMALL_MESSAGE_BYTES;
     SignCharter -> Signed<Charter>, [Operator], SMALL_MESSAGE_BYTES, 2 * SMALL_MESSAGE_BYTES;
     ListRevokedCoordinators -> Vec<CoordinatorId>, [Operator], SMALL_MESSAGE_BYTES, MIB;
     GetStatus -> ClusterStatus, [Operator], SMALL_MESSAGE_BYTES, 16 * MIB;
@@ -39,6 +39,7 @@ define_rpcs! {
     ListBankOutcomes -> Vec<BankOutcome>, [Operator], SMALL_MESSAGE_BYTES, MIB;
     GetAdministration -> Administration, [Operator], SMALL_MESSAGE_BYTES, 64 * MIB;
     GetRetained -> Retained, [Operator], SMALL_MESSAGE_BYTES, 256 * MIB;
+    ReportArchived -> (), [Operator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AddProposal -> (), [Operator], proofgate_core::state::MAX_PROPOSAL_BYTES, SMALL_MESSAGE_BYTES;
     PublishRenewals -> (), [Operator], 64 * MIB, SMALL_MESSAGE_BYTES;
     ListIdentities -> IdentityList, [Operator], SMALL_MESSAGE_BYTES, 256 * MIB;
@@ -165,6 +166,21 @@ pub struct Retained {
     pub stored_blobs: Vec<Digest>,
     /// The restorable rounds whose model and optimizer state it stores.
     pub stored_rounds: Vec<u64>,
+    /// In the default task: the further ones that the caller may read.
+    pub tasks: Vec<NamedTask>,
+}
+
+/// Tells one coordinator how far a follower has archived the task, so that it keeps the rest. It needs no leader.
+#[derive(Clone, Debug)]
+pub struct ReportArchived {
+    /// Distinguishes the archives that one key writes.
+    pub archive: Digest,
+    /// The follower needs every round after this one.
+    pub archived_round: u64,
+    /// The earlier rounds that it still needs.
+    pub pending_rounds: Vec<u64>,
+    /// Whether it follows every task that its key may read.
+    pub follows_all_tasks: bool,
 }
 
 /// Gives one coordinator a proposal, or further signatures on it. It needs no leader.

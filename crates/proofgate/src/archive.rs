@@ -5,6 +5,7 @@
 
 mod contents;
 mod follower;
+mod since;
 mod store;
 mod tasks;
 mod verify;
@@ -12,5 +13,5 @@ mod writer;
 
 pub use contents::Archive;
 pub use follower::ArchiveOptions;
-pub use tasks::{list_created_tasks, select_tasks};
+pub use tasks::{ArchivedCluster, list_created_tasks, select_tasks};
 pub use verify::{VerifyOptions, read_archived_bundle};

@@ -5,6 +5,8 @@
 
 mod cluster;
 mod layout;
+mod models;
+mod outdated;
 mod read;
 mod rounds;
 mod source;
@@ -14,7 +16,9 @@ mod writer;
 
 pub use cluster::export_cluster;
 pub use layout::ExportDirectory;
-pub use read::{RestorePoint, find_exported_model, read_exported_model, read_restore_point};
+pub use models::ExportedModels;
+pub use outdated::list_outdated_tasks;
+pub use read::{RestorePoint, read_exported_model, read_restore_point};
 pub use source::{ClusterSource, Source};
 pub use trees::rebuild_trees;
 pub use verify::{Scope, verify_export, verify_exporter, verify_stored_bundle};

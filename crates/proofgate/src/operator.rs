@@ -10,6 +10,7 @@ mod models;
 mod proposals;
 mod queries;
 mod restore;
+mod restored_access;
 pub mod tasks;
 
 use std::{path::PathBuf, time::Duration};
@@ -232,7 +233,15 @@ impl OperatorOptions {
         if !self.command.is_for_one_task() {
             self.client.refuse_task()?;
         }
-        let operator = Operator::from_session(self.client.open_task_session().await?)?;
+        let operator = match self.command {
+            OperatorCommand::Export { .. } => {
+                let cluster = Operator::open(&self.client.load_config()?)?;
+                cluster
+                    .select_retained_task(self.client.get_task_name())
+                    .await?
+            }
+            _ => Operator::from_session(self.client.open_task_session().await?)?,
+        };
         match self.command {
             OperatorCommand::Order(command) => command.run(&operator, &self.client).await,
             OperatorCommand::Propose(options) => options.run(&operator, &self.client).await,

@@ -11,15 +11,15 @@ use clap::Args;
 use proofgate_client::RetainedData;
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Consortium, NamedTask, Participants, history::BankSet,
-    recovery::Salvage,
+    recovery::Salvage, state::Transcript,
 };
 use proofgate_node::SalvagedFiles;
 use proofgate_proto::load_consortium;
 use proofgate_transport::Identity;
 
 use crate::{
-    archive::{Archive, list_created_tasks, select_tasks},
-    export::{ExportDirectory, ExportWriter, Source, report_omissions},
+    archive::{Archive, ArchivedCluster, list_created_tasks, select_tasks},
+    export::{ExportDirectory, ExportWriter, Source, list_outdated_tasks, report_omissions},
     identity::IdentityOption,
     output::print_line,
 };
@@ -60,12 +60,15 @@ impl SalvageOptions {
             .context("cannot load the operator's identity; pass --identity or --unsigned")?;
         let stored = SalvagedFiles::read(&consortium, &self.directories).await?;
         let mut tasks = BTreeSet::from_iter(list_created_tasks(&consortium, &stored.transcripts));
-        if let Some(location) = &self.archive {
-            tasks.extend(Archive::list_tasks(location, &consortium).await?);
-        }
+        let archived = match &self.archive {
+            Some(location) => ArchivedCluster::read(location, &consortium).await?,
+            None => ArchivedCluster::default(),
+        };
+        tasks.extend(archived.tasks);
         let (consortium, tasks) = select_tasks(consortium, tasks, self.task.as_deref())?;
         let sources = Sources {
             stored: &stored,
+            chains: &archived.chains,
             identity: identity.as_ref(),
         };
         let gaps = self
@@ -78,12 +81,16 @@ impl SalvageOptions {
     async fn salvage_task(
         &self,
         consortium: &Consortium,
-        sources @ Sources { stored, identity }: Sources<'_>,
+        sources @ Sources {
+            stored,
+            chains,
+            identity,
+        }: Sources<'_>,
         path: &Path,
         rounds: &[u64],
         mut tasks: Vec<NamedTask>,
     ) -> anyhow::Result<Vec<String>> {
-        let (mut transcripts, mut archive) = (stored.transcripts.clone(), None);
+        let (mut transcripts, mut archive) = ([&stored.transcripts, chains].concat(), None);
         if let Some(location) = &self.archive {
             // The directories may have a task that the archive lacks.
             let may_be_empty = consortium.task.is_some();
@@ -95,6 +102,7 @@ impl SalvageOptions {
         transcripts.push(writer.to_transcript());
         let salvage = Salvage::merge_transcripts(consortium, &transcripts);
         let mut gaps = Vec::from_iter(salvage.gaps.iter().map(ToString::to_string));
+        gaps.extend(archive.iter().flat_map(|it| it.list_unverified(&salvage)));
         gaps.extend(stored.list_gaps(consortium.task, salvage.state.certificates.len() as u64));
         ensure!(
             !(salvage.state.certificates.is_empty()
@@ -102,6 +110,13 @@ impl SalvageOptions {
                 && salvage.unlinked.is_empty()),
             "no certificate and no order in the directories verifies against {}",
             self.consortium.display()
+        );
+        let exported_count = (writer.previous.as_ref()).map_or(0, |it| it.certificates.len());
+        ensure!(
+            salvage.state.certificates.len() >= exported_count,
+            "the export in {} has {exported_count} rounds, and is left unchanged, since a salvage would lack {}",
+            path.display(),
+            gaps.join("; and ")
         );
         let chain = &salvage.state.operator_chain;
         ensure!(
@@ -124,7 +139,13 @@ impl SalvageOptions {
                 .describe_missing_tasks(&writer.tasks)
                 .filter(|_| self.task.is_none()),
         );
+        gaps.extend(
+            list_outdated_tasks(path, chain, &writer.tasks)
+                .iter()
+                .map(ToString::to_string),
+        );
         let mut blobs = BTreeSet::from_iter(stored.list_blobs());
+        let mut requested = Vec::new();
         for &round in rounds {
             let state = match round {
                 0 => salvage.state.operator_chain.find_initial_model(),
@@ -133,6 +154,7 @@ impl SalvageOptions {
             let state =
                 state.with_context(|| format!("--round: round {round} has no certificate"))?;
             blobs.extend(state.list_blobs().map(|blob| blob.hash));
+            requested.push((round, state));
         }
         let mut retained = RetainedData::from_salvage(&salvage, blobs);
         writer.complete_administration(&mut retained);
@@ -140,17 +162,24 @@ impl SalvageOptions {
         let mut files = writer.start_rounds(StoredData(stored, archive.as_ref()));
         let mut omissions = BTreeSet::from_iter(files.export_rounds(&retained).await?);
         // A model needs no announcement, and one that has expired is as good as any.
-        let mut due_rounds = Vec::new();
+        let (mut due_rounds, mut has_model) = (Vec::new(), false);
         for Certificate { round, state, .. } in
             (retained.certificates.iter().rev().map(|it| &it.statement))
                 .filter(|it| it.get_publication().is_some())
         {
             let is_due = due_rounds.len() < salvage.state.settings.retained_rounds as usize;
             due_rounds.extend(is_due.then_some(*round));
-            if is_due || retained.is_stored(state.model) {
-                omissions
-                    .extend((files.export_round_model(&retained, *round, *state, is_due)).await?);
+            // A restore needs one model, however old.
+            let is_needed = is_due || !has_model;
+            if is_needed || retained.is_stored(state.model) {
+                let omission =
+                    (files.export_round_model(&retained, *round, *state, is_needed)).await?;
+                has_model |= is_needed && omission.is_none();
+                omissions.extend(omission.filter(|_| is_due || retained.is_stored(state.model)));
             }
+        }
+        for (round, state) in requested {
+            omissions.extend((files.export_round_model(&retained, round, state, true)).await?);
         }
         let listing = files.finish_rounds(&retained)?;
         for round in due_rounds {
@@ -180,6 +209,8 @@ impl SalvageOptions {
 #[derive(Clone, Copy)]
 struct Sources<'a> {
     stored: &'a SalvagedFiles,
+    /// The orders of all tasks in the archive.
+    chains: &'a [Transcript],
     identity: Option<&'a Identity>,
 }
 

@@ -9,7 +9,7 @@ use proofgate_core::{
     WeightClasses,
     state::{
         MissingCertificate, Order, RoundOrders, derive_model_round, find_certificate,
-        find_due_replacement, select_excerpt,
+        find_replacement_after, select_excerpt,
     },
 };
 use proofgate_model::{Model, OptimizerState, TrainingSettings};
@@ -179,16 +179,15 @@ pub fn verify_replacements(
         let Some((replacement, state)) = signed.statement.get_replaced_model() else {
             continue;
         };
-        let earlier = &certificates[..index];
+        let (earlier, round) = (&certificates[..index], signed.statement.round);
         let ordered = (orders.get(..=replacement.order_index as usize))
-            .and_then(|orders| find_due_replacement(orders, earlier));
+            .and_then(|orders| find_replacement_after(orders, earlier, round.saturating_sub(1)));
         // No certificate names the initial model.
         let is_restored =
             (replacement.source_round.filter(|&round| round > 0)).is_none_or(|round| {
                 find_certificate(earlier, round)
                     .is_some_and(|source| source.statement.state == state)
             });
-        let round = signed.statement.round;
         check_condition(
             ordered == Some((replacement, state)) && is_restored,
             AuditError::UnorderedReplacement { round },

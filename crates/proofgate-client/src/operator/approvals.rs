@@ -148,31 +148,35 @@ impl Operator {
             tracing::debug!(%error, "the coordinators have not stored the proposal");
         }
         // The chain decides what is left, since another operator may apply the same proposal.
-        let mut failure = None;
-        loop {
+        let count_applied = async || {
             let chain = self.to_cluster().get_ordered_state().await?.chain;
-            let remaining = proposal.list_remaining(&chain);
-            if let Some((remaining_count, error)) = failure.take()
-                && remaining_count == remaining.len()
-            {
-                return Err(error);
-            }
-            let Some(operation) = remaining.first().cloned() else {
-                return Ok(());
-            };
-            let approvals = Some(proposal.approvals.clone());
+            Ok::<_, Error>(
+                chain
+                    .list_applied_steps(&proposal.approvals.proposal)
+                    .count(),
+            )
+        };
+        let mut index = count_applied().await?;
+        while let Some(operation) = proposal.operations.get(index).cloned() {
+            let approvals = Some(proposal.to_approvals(index));
             let result = match operation.find_model() {
                 Some(_) => (self.send_model(operation, approvals, &find_files).await).map(drop),
                 // An abort that the signers dismiss is in the chain.
-                _ if remaining.len() == 1
+                _ if index + 1 == proposal.operations.len()
                     && matches!(operation.split_task().1, Operation::Abort { .. }) =>
                 {
                     return self.send_approved_order(operation, approvals).await;
                 }
                 _ => self.send_approved_order(operation, approvals).await,
             };
-            failure = result.err().map(|error| (remaining.len(), error));
+            index = match result {
+                Ok(()) => index + 1,
+                Err(error) => Some(count_applied().await?)
+                    .filter(|&it| it != index)
+                    .ok_or(error)?,
+            };
         }
+        Ok(())
     }
 
     /// Returns the approved proposal to evict `evicted` that this admin can run, or `None` if it needs none.

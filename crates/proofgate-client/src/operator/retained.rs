@@ -8,12 +8,12 @@ use std::{
 
 use futures::{StreamExt, stream};
 use proofgate_core::{
-    Announcement, BlobRef, Certificate, Committee, CommitteeChain, Digest, Endorsed, Principal,
-    Signed, Statement,
+    Announcement, BlobRef, Certificate, Committee, CommitteeChain, Digest, Endorsed, NamedTask,
+    Principal, Signed, Statement,
     recovery::Salvage,
-    state::{ClusterState, OperatorChain, Order, Transcript, select_excerpt},
+    state::{ClusterState, Operation, OperatorChain, Order, Transcript, select_excerpt},
 };
-use proofgate_proto::operator::{Administration, GetRetained, Retained};
+use proofgate_proto::operator::{Administration, GetRetained, ReportArchived, Retained};
 use proofgate_transport::Endpoint;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -40,6 +40,8 @@ pub struct RetainedData {
     pub administration: Administration,
     /// The announcements of the retained ended rounds and of the checkpoints, by round.
     pub announcements: BTreeMap<u64, Arc<Endorsed<Announcement>>>,
+    /// In the default task: the further ones that `chain` has created and that this key may read, by name.
+    pub tasks: Vec<NamedTask>,
     /// The nodes that serve blobs and proofs, best first.
     pub sources: Vec<Endpoint>,
     /// Why no majority has confirmed that this is the latest state, if none has.
@@ -57,6 +59,7 @@ impl RetainedData {
             chain: state.operator_chain.clone(),
             administration: state.into(),
             announcements: salvage.announcements.clone(),
+            tasks: Vec::new(),
             sources: Vec::new(),
             quorum_error: None,
             stored_blobs,
@@ -66,6 +69,9 @@ impl RetainedData {
     /// Adds those of `announcements` that verify, and that a certificate names.
     pub fn add_announcements(&mut self, announcements: Vec<Arc<Endorsed<Announcement>>>) {
         for signed in announcements {
+            if self.announcements.contains_key(&signed.statement.round) {
+                continue;
+            }
             let index = signed.statement.round.checked_sub(1);
             let certificate = index.and_then(|index| self.certificates.get(index as usize));
             if certificate
@@ -109,6 +115,31 @@ impl Session {
 }
 
 impl Operator {
+    /// Returns the operator of `task`, which is one of [`RetainedData::tasks`]. Unlike [`Self::select_task`], it needs no majority.
+    pub fn to_task(&self, task: NamedTask) -> Result<Self, Error> {
+        self.0.get_cluster().to_task(task).map(Self)
+    }
+
+    /// Does the same as [`Self::select_task`], but asks the coordinators that are left if no majority answers.
+    pub async fn select_retained_task(&self, name: &str) -> Result<Self, Error> {
+        match self.select_task(name).await {
+            Err(error @ Error::Timeout { .. }) => {
+                let tasks = self
+                    .to_cluster()
+                    .read_retained(Vec::new(), &[])
+                    .await?
+                    .tasks;
+                self.to_task(tasks.into_iter().find(|it| it.name == name).ok_or(error)?)
+            }
+            result => result,
+        }
+    }
+
+    /// Gives `report` to every coordinator that answers. Each keeps the rounds that it names, as far as its disk has room.
+    pub async fn report_archived(&self, report: ReportArchived) -> Result<(), Error> {
+        self.call_all(report).await.map(drop)
+    }
+
     /// Lists the rounds whose models can be restored without an export, oldest first.
     pub async fn list_restorable_rounds(&self) -> Result<Vec<u64>, Error> {
         let mut rounds = self.get_status().await?.restorable_rounds;
@@ -173,7 +204,20 @@ impl Operator {
                 ((state.operator_chain, administration), Some(error))
             }
         };
+        // A signed order covers the name and the id, so one coordinator's word suffices.
+        let operations = chain.get_orders().iter().map(|it| &it.statement.operation);
+        let sealed = operations.filter(|it| matches!(it, Operation::Sealed(_)));
+        let sealed = BTreeSet::from_iter(sealed.map(Statement::compute_digest));
+        let is_created = |task: &&NamedTask| {
+            sealed.contains(&Operation::CreateTask.to_task(Some(task)).compute_digest())
+        };
+        let tasks = answers
+            .iter()
+            .flat_map(|(_, it)| &it.tasks)
+            .filter(is_created);
+        let tasks = BTreeMap::from_iter(tasks.map(|task| (task.name.clone(), task.clone())));
         let mut data = RetainedData {
+            tasks: tasks.into_values().collect(),
             stored_blobs: (answers.into_iter().flat_map(|(_, it)| it.stored_blobs)).collect(),
             committees,
             certificates,

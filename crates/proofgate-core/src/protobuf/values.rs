@@ -35,6 +35,7 @@ impl Canonical for crate::Certificate {}
 impl Canonical for crate::Charter {}
 impl Canonical for crate::Committee {}
 impl Canonical for crate::Grant {}
+impl Canonical for crate::NamedTask {}
 impl Canonical for crate::Member {}
 impl Canonical for crate::ModelState {}
 impl Canonical for crate::Refusal {}

@@ -1,5 +1,6 @@
 //! What a coordinator may conclude from its own files, which a crash can leave behind its promises.
 
+mod chain_copies;
 mod log_selection;
 mod salvage;
 mod seal_history;

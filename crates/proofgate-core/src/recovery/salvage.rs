@@ -12,10 +12,8 @@ use rayon::prelude::*;
 
 use crate::{
     Announcement, Certificate, CommitteeChain, Consortium, Digest, Endorsed, Signed, Statement,
-    state::{ClusterState, Operation, Order, OrderedState, Transcript},
+    state::{ClusterState, Operation, OperatorChain, Order, OrderedState, Transcript},
 };
-
-type Orders = Vec<Arc<Signed<Order>>>;
 
 /// What verifies in a set of transcripts.
 pub struct Salvage {
@@ -64,9 +62,9 @@ impl Salvage {
             announcements: announcements.cloned().collect(),
             ..Transcript::default()
         };
-        let (orders, has_unlinked_order) =
+        let (chain, has_unlinked_order) =
             link_orders(consortium, &committees, transcripts, &merged);
-        merged.orders = orders;
+        merged.orders = chain.list_public_orders();
 
         let by_round = verify_certificates(&committees, transcripts);
         let opened_round = merged
@@ -75,7 +73,8 @@ impl Salvage {
             .map(|it| it.statement.round)
             .max();
         let last = (by_round.keys().copied().max().unwrap_or(0))
-            .max(opened_round.unwrap_or(0).saturating_sub(1));
+            .max(opened_round.unwrap_or(0).saturating_sub(1))
+            .max(chain.find_last_ended_round(consortium.get_task_id()));
         let first_ordered_round = consortium
             .get_charter()
             .map_or(u64::MAX, |it| it.first_round);
@@ -160,7 +159,7 @@ fn link_orders(
     committees: &CommitteeChain,
     transcripts: &[Transcript],
     known: &Transcript,
-) -> (Orders, bool) {
+) -> (OperatorChain, bool) {
     let count_valid = |orders: &[_]| {
         let mut valid_count = 0;
         _ = OrderedState::replay_each(consortium, committees, orders, |_| valid_count += 1);
@@ -205,5 +204,5 @@ fn link_orders(
         };
         is_evidence && order.statement.cluster_id == consortium.cluster_id
     });
-    (chain.list_public_orders(), has_unlinked)
+    (chain, has_unlinked)
 }

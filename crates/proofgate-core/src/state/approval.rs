@@ -3,7 +3,7 @@
 //! An approval does not name the head of the operators' chain, which any operator can move. It names the number of
 //! approved orders, which no single key can change.
 
-use std::{collections::BTreeMap, mem::discriminant, time::Duration};
+use std::{borrow::Cow, collections::BTreeMap, mem::discriminant, time::Duration};
 
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,8 @@ use crate::{Digest, Principal, Signed, Statement, encoding};
 
 /// How long a new proposal can be applied.
 pub const PROPOSAL_LIFETIME: Duration = Duration::from_secs(7 * 86_400);
+/// The orders of a longer proposal do not all repeat its steps, since the chain would grow with their square.
+const MAX_REPEATED_STEP_COUNT: usize = 128;
 
 /// What admins sign to approve one or more operations.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +30,29 @@ pub struct Proposal {
     pub expiry_unix_s: u64,
     /// The digests of the operations. Each takes effect once, and in this order.
     pub steps: Vec<Digest>,
+}
+
+impl Proposal {
+    /// Returns the form that the orders after the first step carry. That of a long proposal has no steps, and the id as its
+    /// nonce. It is valid only after an order with the whole proposal.
+    pub fn abbreviate(&self) -> Cow<'_, Self> {
+        match self.steps.len() {
+            ..=MAX_REPEATED_STEP_COUNT => Cow::Borrowed(self),
+            _ => Cow::Owned(Self {
+                nonce: self.compute_digest(),
+                steps: Vec::new(),
+                ..*self
+            }),
+        }
+    }
+
+    /// Returns the digest that admins sign, from either form.
+    pub fn compute_id(&self) -> Digest {
+        match self.steps.is_empty() {
+            true => self.nonce,
+            false => self.compute_digest(),
+        }
+    }
 }
 
 impl Statement for Proposal {
@@ -105,6 +130,15 @@ impl SignedProposal {
         (self.approvals.signatures).insert(approval.signer, approval.signature);
     }
 
+    /// Returns what the order of the step with `index` carries.
+    pub fn to_approvals(&self, index: usize) -> Approvals {
+        let mut approvals = self.approvals.clone();
+        if index > 0 {
+            approvals.proposal = self.approvals.proposal.abbreviate().into_owned();
+        }
+        approvals
+    }
+
     /// Lists the operations that have not taken effect in `chain`.
     pub fn list_remaining(&self, chain: &OperatorChain) -> &[Operation] {
         let applied_count = chain.list_applied_steps(&self.approvals.proposal).count();
@@ -113,9 +147,10 @@ impl SignedProposal {
 }
 
 impl Order {
-    /// Returns whether this order is a step of `proposal`.
+    /// Returns whether this order is a step of `proposal`. A caller with many orders abbreviates that first.
     pub fn is_step_of(&self, proposal: &Proposal) -> bool {
-        (self.approvals.as_ref()).is_some_and(|approvals| approvals.proposal == *proposal)
+        (self.approvals.as_ref())
+            .is_some_and(|approvals| approvals.proposal.abbreviate() == proposal.abbreviate())
     }
 }
 
@@ -128,7 +163,8 @@ impl OperatorChain {
 
     /// Lists the orders that have applied a step of `proposal`.
     pub fn list_applied_steps(&self, proposal: &Proposal) -> impl Iterator<Item = &Order> {
-        (self.list_approved_orders()).filter(|order| order.is_step_of(proposal))
+        let proposal = proposal.abbreviate();
+        (self.list_approved_orders()).filter(move |order| order.is_step_of(&proposal))
     }
 
     /// Returns whether `admin` has withdrawn its approval of the proposal with `id`.

@@ -297,7 +297,7 @@ impl<'a> Authority<'a> {
 
     /// Lists the admins whose signatures in `approvals` are valid and not withdrawn.
     pub fn list_approvers(&self, approvals: &Approvals) -> Vec<Principal> {
-        let id = approvals.proposal.compute_digest();
+        let id = approvals.proposal.compute_id();
         let is_approver = |&admin: &Principal| {
             self.check_role(admin, OperatorRole::Admin).is_ok()
                 && !self.chain.has_withdrawn(admin, id)
@@ -307,7 +307,7 @@ impl<'a> Authority<'a> {
 
     /// Lists the pinned operators whose signatures in `approvals` are valid.
     fn list_signers(&self, approvals: &Approvals) -> impl Iterator<Item = Principal> {
-        let id = approvals.proposal.compute_digest();
+        let id = approvals.proposal.compute_id();
         (approvals.signatures.iter()).filter_map(move |(&signer, signature)| {
             let key = self.chain.get_key(signer)?;
             verify_signature_once::<Proposal>(id, key, signature)
@@ -406,12 +406,15 @@ impl<'a> Authority<'a> {
     ) -> Result<(), AuthorityError> {
         self.check_cluster(approvals)?;
         let proposal = &approvals.proposal;
-        let mut index = self.chain.list_applied_steps(proposal).count();
+        let mut applied = self.chain.list_applied_steps(proposal).peekable();
+        // The order of the first step has the whole proposal.
+        let first = applied.peek().and_then(|order| order.approvals.as_ref());
+        let (steps, mut index) = (&first.unwrap_or(approvals).proposal.steps, applied.count());
         if matches!(operation, Operation::Evict(_)) && !self.chain.has_completed_eviction(proposal)
         {
-            index = index.min(proposal.steps.len().saturating_sub(1));
+            index = index.min(steps.len().saturating_sub(1));
         }
-        if proposal.steps.get(index) != Some(&operation.compute_digest()) {
+        if steps.get(index) != Some(&operation.compute_digest()) {
             return Err(AuthorityError::NotTheNextStep);
         }
         self.check_current(operation, approvals)
@@ -432,6 +435,7 @@ impl<'a> Authority<'a> {
         Approvals { proposal, .. }: &Approvals,
         supersedes: impl Fn(&Operation) -> bool,
     ) -> Result<(), AuthorityError> {
+        let proposal = &*proposal.abbreviate();
         let approved = Vec::from_iter(self.chain.list_approved_orders());
         let later = (approved.get(proposal.approved_order_count as usize..))
             .ok_or(AuthorityError::MissingApprovedOrder)?;

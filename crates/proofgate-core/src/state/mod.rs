@@ -37,6 +37,7 @@ mod excerpt;
     reason = "only tests call it"
 )]
 mod forgery;
+mod held_rounds;
 mod holders;
 mod ledger;
 mod ledger_check;
@@ -90,6 +91,7 @@ pub use clock::{ExtensionCause, RoundClock, Tick};
 pub use cluster_state::ClusterState;
 pub use command::{Command, ExpiredBodies, Fold, Readiness, RoundCommand};
 pub use excerpt::{MissingCertificate, RECENT_CERTIFICATE_COUNT, find_certificate, select_excerpt};
+pub use held_rounds::{ArchiveProgress, Followers, HeldRound, HeldRounds, limit_held_rounds};
 pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
 pub use matches::MatchedClaims;
 use operate::OrderRules;
@@ -102,7 +104,7 @@ pub use promotion::{Promotion, PromotionRecord};
 use proofgate_model::TrainingPlan;
 pub use proposal::{MAX_COMMITMENT_MESSAGE_BYTES, MAX_ORDER_BYTES};
 pub use proposal_pool::{MAX_PROPOSAL_BYTES, PoolError, ProposalPool};
-pub use replacement::{derive_model_round, find_due_replacement};
+pub use replacement::{derive_model_round, find_due_replacement, find_replacement_after};
 pub use restart::{Restart, RestartOrder};
 pub use roster::{Enrollment, Exclusions, Roster};
 pub use round::{AbortRequest, Phase, Round};

@@ -17,6 +17,17 @@ pub fn find_due_replacement(
     orders: &[Arc<Signed<Order>>],
     certificates: &[Arc<Endorsed<Certificate>>],
 ) -> Option<(Replacement, ModelState)> {
+    let ended_round = certificates.last().map_or(0, |last| last.statement.round);
+    find_replacement_after(orders, certificates, ended_round)
+}
+
+/// Does the same as [`find_due_replacement`] for the round after `ended_round`. `certificates` may be an excerpt
+/// that ends before that.
+pub fn find_replacement_after(
+    orders: &[Arc<Signed<Order>>],
+    certificates: &[Arc<Endorsed<Certificate>>],
+    ended_round: u64,
+) -> Option<(Replacement, ModelState)> {
     let find_change = |(index, order): (usize, &Arc<Signed<Order>>)| match order.statement.operation
     {
         Operation::ReplaceModel(change) => Some((index as u64, order.signer, change)),
@@ -24,7 +35,7 @@ pub fn find_due_replacement(
     };
     let (order_index, operator, change) = orders.iter().enumerate().rev().find_map(find_change)?;
     let statements = certificates.iter().rev().map(|signed| &signed.statement);
-    if certificates.last().map_or(0, |last| last.statement.round) < change.ended_round {
+    if ended_round < change.ended_round {
         return None;
     }
     let later = statements.take_while(|certificate| certificate.round > change.ended_round);

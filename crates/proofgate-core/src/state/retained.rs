@@ -211,7 +211,7 @@ impl OperatorChain {
 }
 
 /// Lists the model after the round of `certificate`, and the data from which an audit derives it.
-fn list_result_blobs(certificate: &Certificate) -> impl Iterator<Item = BlobRef> {
+pub(super) fn list_result_blobs(certificate: &Certificate) -> impl Iterator<Item = BlobRef> {
     let audit_data = certificate
         .get_publication()
         .into_iter()

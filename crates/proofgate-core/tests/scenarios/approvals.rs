@@ -1,6 +1,7 @@
 //! Roles and approvals: what one key, or all keys of one site, cannot do.
 
 mod evictions;
+mod long_proposals;
 mod staleness;
 
 use proofgate_core::{signer::*, state::*, *};

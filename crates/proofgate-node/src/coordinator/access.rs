@@ -15,8 +15,8 @@ use proofgate_proto::{
     operator::{
         AddProposal, FindOrder, Freeze, GetAdministration, GetChainHead, GetRetained,
         GetRoundDetail, GetStatus, InstallRestart, LimitSeals, ListBankOutcomes, ListProposals,
-        ListRevokedCoordinators, LoadModel, Operate, ReadTranscript, Resolve, SUSPENSION_CAUSE,
-        SignAnnouncement, SignReceipts,
+        ListRevokedCoordinators, LoadModel, Operate, ReadTranscript, ReportArchived, Resolve,
+        SUSPENSION_CAUSE, SignAnnouncement, SignReceipts,
     },
     renewal::{GetRenewals, ListIdentities, PublishRenewals},
 };
@@ -74,6 +74,7 @@ fn get_required_role(path: &str) -> OperatorRole {
         | ListBankOutcomes::PATH
         | GetAdministration::PATH
         | ListIdentities::PATH
+        | ReportArchived::PATH
         | GetRetained::PATH => OperatorRole::Auditor,
         // The state machine checks each order too. An operator may submit what admins have approved.
         Operate::PATH | LoadModel::PATH | FindOrder::PATH | PublishRenewals::PATH => {

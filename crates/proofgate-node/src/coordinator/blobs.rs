@@ -189,10 +189,8 @@ impl BlobStore {
     }
 
     pub fn is_public(&self, blob: BlobRef) -> bool {
-        self.applied
-            .read()
-            .list_public_blobs()
-            .any(|public| public == blob)
+        let is_retained = (self.applied.read().list_public_blobs()).any(|public| public == blob);
+        is_retained || (self.node.held_rounds).has_blob(self.node.consortium.get_task_id(), blob)
     }
 
     /// Returns `blob` from memory, from the disk or from another coordinator.
@@ -520,6 +518,8 @@ impl BlobStore {
             // A retry within the round would delete the blobs whose log entries are on their way.
             let collect = move || {
                 referenced.extend(list_proposed_blobs(&node, &applied));
+                let held = node.held_rounds.list_blobs(node.consortium.get_task_id());
+                referenced.extend(held.iter().map(|blob| blob.hash));
                 files.collect_garbage(&file_names, &referenced)
             };
             if let Err(error) = run_blocking(collect).await {

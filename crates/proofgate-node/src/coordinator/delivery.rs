@@ -44,6 +44,7 @@ async fn handle_read(
     peer: Peer,
     request: ReadBlob,
 ) -> Result<((), DownloadChunks), Status> {
+    crate::failpoint::wait_while_armed("blob_read").await;
     delivery.blobs.load.admit_read(&request)?;
     let (blob, role) = (request.get_blob(), peer.principal.role);
     let is_supplied = role == Role::Ingest && delivery.distributor.is_supplied(blob);

@@ -3,6 +3,7 @@
 
 mod access;
 mod address;
+mod archive_holds;
 mod attestations;
 mod availability;
 mod bank_api;

@@ -30,34 +30,64 @@ pub(super) async fn sync_certificates(replica: Arc<Replica>) -> Infallible {
 
 pub(super) async fn get_retained(
     api: Arc<OperatorApi>,
-    _: Peer,
+    peer: Peer,
     _: GetRetained,
 ) -> Result<Retained, Status> {
     let blobs = api.blobs.clone();
-    Ok(describe_retained(&api.node, &api.applied, move |blob| blobs.has_blob(blob)).await)
+    let mut retained = describe_retained(&api.node, &api.applied, &peer, move |blob| {
+        blobs.has_blob(blob)
+    })
+    .await;
+    let held = api
+        .node
+        .held_rounds
+        .get_rounds(api.node.consortium.get_task_id());
+    let announcements = &mut retained.transcript.announcements;
+    let listed = BTreeSet::from_iter(announcements.iter().map(|it| it.statement.round));
+    let expired = Vec::from_iter(held.iter().filter(|(number, _)| !listed.contains(number)));
+    announcements.extend(expired.iter().map(|(_, round)| round.announcement.clone()));
+    let list_stored = move || {
+        let blobs = held.values().flat_map(|round| &round.blobs);
+        Vec::from_iter(
+            blobs
+                .filter(|&&blob| api.blobs.has_blob(blob))
+                .map(|blob| blob.hash),
+        )
+    };
+    retained
+        .stored_blobs
+        .extend(run_blocking(list_stored).await);
+    Ok(retained)
 }
 
 pub(super) async fn describe_retained(
     node: &Arc<Node>,
     applied: &AppliedState,
+    peer: &Peer,
     has_blob: impl Fn(BlobRef) -> bool + Send + 'static,
 ) -> Retained {
     let node = node.clone();
     let read_record = move || OrderFile::open(&node, false).ok()?.get_stored();
     let order_record = run_blocking(read_record).await;
-    let (mut transcript, public_blobs, restorable) = {
+    let (mut transcript, tasks, public_blobs, restorable) = {
         let state = applied.read();
         let mut transcript = state.to_transcript(false);
         if let Some(record) = order_record.filter(|it| !it.is_covered_by(&state.operator_chain)) {
             transcript.orders = record.get_orders().to_vec();
         }
         let task = applied.get_further_task();
-        transcript.orders = OperatorChain::from_unverified(transcript.orders)
-            .to_view(task)
-            .list_public_orders();
+        let chain = OperatorChain::from_unverified(transcript.orders);
+        transcript.orders = chain.to_view(task).list_public_orders();
+        let grant = (state.operator_chain.get_grant(peer.principal)).filter(|_| task.is_none());
+        let tasks = (chain.list_tasks()).filter(|it| {
+            grant
+                .as_ref()
+                .is_some_and(|grant| grant.covers_task(&it.name))
+        });
         let find_state = |round| Some((round, state.get_certificate(round)?.statement.state));
         (
             transcript,
+            Vec::from_iter(tasks.cloned()),
             Vec::from_iter(state.list_public_blobs()),
             Vec::from_iter(state.list_restorable_rounds().filter_map(find_state)),
         )
@@ -79,6 +109,7 @@ pub(super) async fn describe_retained(
             certificates: Vec::from_iter(transcript.certificates.pop()),
             ..transcript
         },
+        tasks,
         stored_rounds: stored_rounds.collect(),
         stored_blobs: stored.into_iter().collect(),
     }

@@ -1,7 +1,7 @@
 //! Finds the statements, blobs and proofs in the directories of stopped nodes. It opens every file read-only.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, Read},
     os::unix::fs::FileExt,
@@ -17,6 +17,7 @@ use proofgate_core::{
 };
 use proofgate_dataplane::body::ProofIndex;
 use proofgate_proof::Parameters;
+use tracing::{instrument::WithSubscriber, subscriber::NoSubscriber};
 
 use super::{
     eviction::{SUSPENSION_FILE_NAME, decode_suspended_state},
@@ -25,7 +26,7 @@ use super::{
     signing::RECORD_FILE_NAME,
     step_record::StepRecord,
 };
-use crate::raft::{LogExtent, decode_restart, salvage_log};
+use crate::raft::{IntactEntries, LogExtent, decode_restart, salvage_log};
 
 /// The levels of subdirectories that are searched: enough for `nodes/coordinator-1/data/tasks/ID/blobs`.
 const MAX_DEPTH: usize = 6;
@@ -68,11 +69,29 @@ impl SalvagedFiles {
                 directory.display()
             );
         }
+        salvaged.replay_repaired_logs(consortium).await;
         let tasks = (salvaged.transcripts.iter_mut())
             .flat_map(|it| std::mem::take(&mut it.tasks).into_values());
         let tasks = Vec::from_iter(tasks);
         salvaged.transcripts.extend(tasks);
         Ok(salvaged)
+    }
+
+    /// Replays each damaged log again, with the intact entries of all logs of its epoch. Only a replay gives an announcement.
+    async fn replay_repaired_logs(&mut self, consortium: &Consortium) {
+        let damaged = self.logs.iter().filter(|(_, log)| log.is_damaged);
+        for epoch in BTreeSet::from_iter(damaged.map(|(_, log)| log.end.0)) {
+            let logs = self.logs.iter().filter(|(_, log)| log.end.0 == epoch);
+            let mut repairs = IntactEntries::default();
+            (logs.clone())
+                .for_each(|(directory, _)| repairs.add_log(&read_log_files(directory)[0]));
+            for (directory, _) in logs.filter(|(_, log)| log.is_damaged) {
+                let [log, snapshot] = read_log_files(directory);
+                let replay = salvage_log(consortium, directory, log, snapshot, &repairs);
+                // The first replay has named the damage.
+                (self.transcripts).extend(replay.with_subscriber(NoSubscriber::new()).await.0);
+            }
+        }
     }
 
     /// Returns whether the file at `path` is one of a node.
@@ -86,16 +105,10 @@ impl SalvagedFiles {
             "snapshot" if path.with_file_name("log").exists() => return Ok(true),
             "log" | "snapshot" => {
                 let directory = path.parent().unwrap_or(path);
-                let [log, snapshot] = ["log", "snapshot"].map(|name| {
-                    let path = directory.join(name);
-                    read_readable_blocks(&path).unwrap_or_else(|error| {
-                        if error.kind() != io::ErrorKind::NotFound {
-                            tracing::warn!("cannot read {}: {error}", path.display());
-                        }
-                        Bytes::new()
-                    })
-                });
-                let (transcripts, extent) = salvage_log(consortium, directory, log, snapshot).await;
+                let [log, snapshot] = read_log_files(directory);
+                let repairs = &IntactEntries::default();
+                let (transcripts, extent) =
+                    salvage_log(consortium, directory, log, snapshot, repairs).await;
                 self.transcripts.extend(transcripts);
                 self.logs.push((directory.to_owned(), extent));
                 return Ok(true);
@@ -215,6 +228,19 @@ impl SalvagedFiles {
     pub fn read_proof(&self, header: &Header, parameters: &Parameters) -> Option<Bytes> {
         self.proofs.read_proof(header, parameters)
     }
+}
+
+/// Returns what is readable of the log and the snapshot in `directory`.
+fn read_log_files(directory: &Path) -> [Bytes; 2] {
+    ["log", "snapshot"].map(|name| {
+        let path = directory.join(name);
+        read_readable_blocks(&path).unwrap_or_else(|error| {
+            if error.kind() != io::ErrorKind::NotFound {
+                tracing::warn!("cannot read {}: {error}", path.display());
+            }
+            Bytes::new()
+        })
+    })
 }
 
 /// Lists the files in `directory`, and in `depth` levels of its readable subdirectories.

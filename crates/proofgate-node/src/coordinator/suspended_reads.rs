@@ -114,12 +114,14 @@ impl SuspendedReads {
         ))
     }
 
-    async fn get_retained(self: Arc<Self>, _: Peer, _: GetRetained) -> Result<Retained, Status> {
+    async fn get_retained(self: Arc<Self>, peer: Peer, _: GetRetained) -> Result<Retained, Status> {
         let files = self.files.clone();
-        Ok(describe_retained(&self.node, &self.applied, move |blob| {
-            files.has_blob(blob.hash)
-        })
-        .await)
+        Ok(
+            describe_retained(&self.node, &self.applied, &peer, move |blob| {
+                files.has_blob(blob.hash)
+            })
+            .await,
+        )
     }
 
     async fn list_certificates(

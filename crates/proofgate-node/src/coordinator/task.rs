@@ -14,6 +14,7 @@ use tokio::sync::watch;
 
 use super::{
     access::AccessGuard,
+    archive_holds::ArchiveHolds,
     attestations::Attestor,
     bank_api::BankApi,
     blobs::BlobStore,
@@ -247,6 +248,8 @@ impl SharedComponents {
             applied: applied.clone(),
             signer: signer.clone(),
         });
+        let holds = ArchiveHolds::new(node, applied);
+        tasks.spawn(holds.clone().hold_rounds());
         tasks.spawn(key_generator.offer_subset_keys());
         tasks.spawn(task.proofs.clone().maintain_proofs());
         tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
@@ -267,6 +270,7 @@ impl SharedComponents {
                     attestor.issue_vote(peer.principal, request).await
                 },
             )
+            .route(&holds, ArchiveHolds::handle_report)
             .route(&history, History::handle_sync);
         let router = add_client_routes(router, &finalizer.components, &task);
         let router = signer.add_routes(start_finalizer(router, finalizer, tasks));

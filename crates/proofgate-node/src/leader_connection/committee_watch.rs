@@ -93,7 +93,8 @@ impl LeaderConnection {
             // The view may list a coordinator under several addresses.
             answers.insert(witness, news.retentions);
             if answers.len() >= REQUIRED_WITNESS_COUNT {
-                (self.retention).send_replace(Retention::combine_tasks(answers.values()));
+                let retentions = Retention::combine_tasks(answers.values());
+                (self.retention).send_replace(self.node.held_rounds.extend_retentions(retentions));
             }
         }
         false

@@ -43,7 +43,7 @@ pub(crate) use disk::{format_disk, replay_stored_log, restore_logged_receipts};
 pub(crate) use progress::ReplicationTargets;
 pub(crate) use replica::Replica;
 pub(crate) use restart::{check_cluster, decode_restart, load_restart, store_restart};
-pub(crate) use salvage::{LogExtent, salvage_log};
+pub(crate) use salvage::{IntactEntries, LogExtent, salvage_log};
 pub use types::{CommandBatch, DiskOwner, LogId, SnapshotMeta, Vote};
 pub use write_claims::WriteClaim;
 pub(crate) use write_counter::verify_checksum;

@@ -32,12 +32,28 @@ pub(crate) struct LogExtent {
     pub is_damaged: bool,
 }
 
+/// The intact entries of several logs of one epoch, by index. A committed entry has the latest term at its index.
+#[derive(Default)]
+pub(crate) struct IntactEntries(BTreeMap<u64, Entry>);
+
+impl IntactEntries {
+    pub fn add_log(&mut self, log: &Bytes) {
+        for (index, (entry, is_intact)) in read_entries(log).0 {
+            if is_intact && self.0.get(&index).is_none_or(|it| it.log_id < entry.log_id) {
+                self.0.insert(index, entry);
+            }
+        }
+    }
+}
+
 /// Returns the statements in the contents of the files `log` and `snapshot` of `directory`. Either may be empty.
+/// `repairs` replace the entries of `log`, as far as they have any.
 pub(crate) async fn salvage_log(
     consortium: &Consortium,
     directory: &Path,
     log: Bytes,
     snapshot: Bytes,
+    repairs: &IntactEntries,
 ) -> (Vec<Transcript>, LogExtent) {
     let payload = snapshot.slice(size_of::<Digest>().min(snapshot.len())..);
     let is_intact = verify_checksum(&snapshot).is_ok();
@@ -63,12 +79,15 @@ pub(crate) async fn salvage_log(
         .get_meta()
         .last_log_id
         .map_or(0, |it| it.index + 1);
-    let (mut entries, end_index, has_damaged_entry) = read_entries(&log);
+    let (entries, end_index, has_damaged_entry) = read_entries(&log);
+    let mut entries = BTreeMap::from_iter(entries.into_iter().map(|(index, it)| (index, it.0)));
     let is_complete =
         !has_damaged_entry && entries.keys().next().is_none_or(|&it| it <= first_index);
     if !is_complete {
         tracing::warn!("the log in {} is damaged", directory.display());
     }
+
+    entries.extend(repairs.0.clone());
 
     // The replay may stall at a damaged or missing entry, but certificates and orders verify by themselves.
     let mut unapplied = Transcript::default();
@@ -111,9 +130,9 @@ pub(crate) async fn salvage_log(
     (transcripts, extent)
 }
 
-/// Returns the entries of all records that decode, by index, the index after the last intact one, and whether the log
+/// Returns the entries of all records that decode, by index and with whether they are intact, the index after the last intact one, and whether the log
 /// may have lost any. Damage before the first entry shows in that entry's index instead.
-fn read_entries(log: &Bytes) -> (BTreeMap<u64, Entry>, u64, bool) {
+fn read_entries(log: &Bytes) -> (BTreeMap<u64, (Entry, bool)>, u64, bool) {
     let (mut entries, mut end_index) = (BTreeMap::new(), 0);
     // Every log is created with one record.
     let (mut has_damaged_entry, mut is_last_damaged) = (false, true);
@@ -129,7 +148,7 @@ fn read_entries(log: &Bytes) -> (BTreeMap<u64, Entry>, u64, bool) {
                         }
                         // A damaged index must not displace an intact entry.
                         if is_intact || !entries.contains_key(&entry.log_id.index) {
-                            entries.insert(entry.log_id.index, entry);
+                            entries.insert(entry.log_id.index, (entry, is_intact));
                         }
                     }
                 }

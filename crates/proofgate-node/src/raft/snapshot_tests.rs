@@ -121,7 +121,14 @@ async fn damaged_file_of_certificates_is_detected_salvaged_around_and_repaired()
     assert!(matches!(load_state(path), Err(OpenError::Unusable(cause)) if cause.contains(&name)));
 
     let snapshot = Bytes::from(fs::read(path.join("snapshot")).unwrap());
-    let (transcripts, _) = salvage_log(&create_consortium(), path, Bytes::new(), snapshot).await;
+    let (transcripts, _) = salvage_log(
+        &create_consortium(),
+        path,
+        Bytes::new(),
+        snapshot,
+        &Default::default(),
+    )
+    .await;
     let salvaged_count: usize = transcripts.iter().map(|it| it.certificates.len()).sum();
     assert_eq!(salvaged_count, 800 - 256);
 

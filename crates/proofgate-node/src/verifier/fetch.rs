@@ -197,6 +197,7 @@ mod tests {
         blocklist.insert(holder);
         Node {
             overload: Default::default(),
+            held_rounds: Default::default(),
             has_stop_signal: Default::default(),
             config: Default::default(),
             consortium: Consortium::new(Digest::default(), Vec::new(), Vec::new(), 1),

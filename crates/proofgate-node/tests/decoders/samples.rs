@@ -122,7 +122,7 @@ fn create_canonical(name: &str, rng: &mut StdRng) -> Vec<u8> {
     select_type! {
         AbortReason, Acceptance, Announcement, Certificate, Charter, CheckpointPolicy, Committee, Eviction, MaskClaim,
         Member, ModelState, Projection, Refusal, ReleaseKey, RoundReport, Seal, Vec<v1::Command>,
-        Approvals, Grant, SignedProposal, BankSizes, BankSigned<Commitment>, BankSigned<Header>,
+        Approvals, Grant, NamedTask, SignedProposal, BankSizes, BankSigned<Commitment>, BankSigned<Header>,
         Endorsed<AcceptanceBatch>, Endorsed<Announcement>, Endorsed<Certificate>,
         Endorsed<CheckedFold>, Endorsed<Committee>, Endorsed<Seal>, Signed<CheckedFold>,
         Signed<AcceptanceBatch>, Signed<Announcement>, Signed<BodyReports>, Signed<Certificate>, Signed<Charter>, Signed<ClaimChecks>,

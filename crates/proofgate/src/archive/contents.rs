@@ -9,12 +9,12 @@ use std::{
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use proofgate_client::RetainedData;
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Consortium, Digest, ModelState, Participants, Signed,
     Statement, encoding,
-    recovery::Salvage,
+    recovery::{Gap, Salvage},
     state::{Order, Transcript, find_due_replacement},
 };
 use serde::{Serialize, de::DeserializeOwned};
@@ -83,6 +83,8 @@ pub struct Archive {
     pub(super) keys: BTreeSet<String>,
     /// The statements that do not have the checksum in their keys.
     pub(super) damaged_keys: BTreeSet<String>,
+    /// Why statements could not be read. `None` makes that an error, for a writer, which can try again.
+    pub(super) read_errors: Option<BTreeSet<String>>,
 }
 
 impl Archive {
@@ -96,6 +98,7 @@ impl Archive {
             store: Store::open(location, &consortium.get_task_id().to_string())?,
             keys: BTreeSet::new(),
             damaged_keys: BTreeSet::new(),
+            read_errors: Some(BTreeSet::new()),
         };
         archive.list_keys().await?;
         ensure!(
@@ -124,22 +127,56 @@ impl Archive {
             committee_changes: self.read_statements(COMMITTEES).await?,
             ..Transcript::default()
         };
-        let chains = list_chains(self.read_statements(ORDERS).await?).map(|orders| Transcript {
-            orders,
-            ..Transcript::default()
-        });
+        let chains = list_chains(self.read_statements(ORDERS).await?);
         Ok(chains.chain([rounds]).collect())
     }
 
     /// Returns the statements that verify, and a description of each gap in their chains and of each damaged one.
+    /// `shared` has the orders that other tasks have archived.
     pub(super) async fn read_verified(
         &mut self,
         consortium: &Consortium,
+        shared: &[Transcript],
     ) -> anyhow::Result<(RetainedData, Vec<String>)> {
-        let salvage = Salvage::merge_transcripts(consortium, &self.read_transcripts().await?);
+        let transcripts = [&self.read_transcripts().await?, shared].concat();
+        let salvage = Salvage::merge_transcripts(consortium, &transcripts);
         let gaps = salvage.gaps.iter().map(ToString::to_string);
-        let defects = gaps.chain(self.describe_damage()).collect();
+        let defects = (gaps.chain(self.list_unverified(&salvage)))
+            .chain(self.describe_damage())
+            .chain(self.read_errors.iter().flatten().cloned())
+            .collect();
         Ok((RetainedData::from_salvage(&salvage, [].into()), defects))
+    }
+
+    /// Describes the rounds and the orders that `salvage` lacks without knowing it: their objects exist, and are
+    /// damaged, unreadable or signed by an unknown committee.
+    pub fn list_unverified(&self, salvage: &Salvage) -> Vec<String> {
+        let find_last = |kind: &str, is_counted: &dyn Fn(&String) -> bool| {
+            let keys = self.keys.iter().filter(|key| is_counted(key));
+            let names = keys.filter_map(|key| key.strip_prefix(kind)?.strip_prefix('/'));
+            (names.filter_map(|name| name.split_once('-')?.0.parse::<usize>().ok())).max()
+        };
+        let (state, mut gaps) = (&salvage.state, Vec::new());
+        let first = state.certificates.len() + 1;
+        if let Some(last) = find_last(CERTIFICATES, &|_| true).filter(|&it| it >= first)
+            && (salvage.gaps.iter()).all(|gap| matches!(gap, Gap::MissingOrder(_)))
+        {
+            gaps.push(format!(
+                "rounds {first} to {last}: the archived certificate of round {first} does not verify; it is damaged, or {COMMITTEES}/ lacks the committee that has signed it"
+            ));
+        }
+        // An intact order beyond the chain may be one that an eviction has dropped.
+        let is_lost = |key: &String| {
+            self.damaged_keys.contains(key)
+                || (self.read_errors.iter().flatten()).any(|it| it.contains(key))
+        };
+        let order_count = state.operator_chain.get_orders().len();
+        if find_last(ORDERS, &is_lost).is_some_and(|index| index >= order_count) {
+            gaps.push(format!(
+                "the orders after the first {order_count}: the archive has a later one, which is damaged or unreadable"
+            ));
+        }
+        gaps
     }
 
     pub(super) fn describe_damage(&self) -> impl Iterator<Item = String> {
@@ -155,16 +192,22 @@ impl Archive {
     ) -> anyhow::Result<Vec<T>> {
         let (store, keys) = (&self.store, self.keys.range(prefix.to_owned()..));
         let keys = keys.take_while(|key| key.starts_with(prefix));
-        let reads =
-            stream::iter(keys).map(async |key| anyhow::Ok((key, store.read_object(key).await?)));
+        let reads = stream::iter(keys).map(async |key| (key, store.read_object(key).await));
         let (mut objects, mut statements) = (reads.buffered(CONCURRENT_REQUEST_COUNT), Vec::new());
-        while let Some((key, bytes)) = objects.try_next().await? {
-            if !key.ends_with(&format!("-{:.32}", Digest::compute(&bytes))) {
-                self.damaged_keys.insert(key.clone());
-                continue;
+        while let Some((key, bytes)) = objects.next().await {
+            let statement = bytes.and_then(|bytes| {
+                let is_intact = key.ends_with(&format!("-{:.32}", Digest::compute(&bytes)));
+                let decoded = is_intact.then(|| encoding::decode_versioned(FORMAT_VERSION, &bytes));
+                (decoded.transpose()).with_context(|| format!("{}/{key}", store.location))
+            });
+            match (statement, &mut self.read_errors) {
+                (Ok(Some(statement)), _) => statements.push(statement),
+                (Ok(None), _) => _ = self.damaged_keys.insert(key.clone()),
+                (Err(error), Some(errors)) => {
+                    _ = errors.insert(format!("a readable {key}: {error:#}"))
+                }
+                (Err(error), None) => return Err(error),
             }
-            let decoded = encoding::decode_versioned(FORMAT_VERSION, &bytes);
-            statements.push(decoded.with_context(|| format!("{}/{key}", store.location))?);
         }
         Ok(statements)
     }
@@ -244,8 +287,8 @@ pub(super) fn list_restored_models(data: &RetainedData) -> Vec<ModelState> {
     .collect()
 }
 
-/// Describes the `rounds` whose data is missing.
-pub(super) fn describe_gap(rounds: &BTreeSet<u64>) -> Option<String> {
+/// Describes the `rounds` whose data is missing. `task` is named unless `--since ROUND` applies to it.
+pub(super) fn describe_gap(rounds: &BTreeSet<u64>, task: Option<&str>) -> Option<String> {
     let numbers = Vec::from_iter(rounds.iter().copied());
     let ranges = numbers.chunk_by(|first, second| first + 1 == *second);
     let ranges = Vec::from_iter(ranges.map(|range| match range {
@@ -253,14 +296,16 @@ pub(super) fn describe_gap(rounds: &BTreeSet<u64>) -> Option<String> {
         _ => range[0].to_string(),
     }));
     Some(format!(
-        "the model or the audit data of the rounds {}. If they are lost for good, --since {} accepts that",
+        "the model or the audit data of the rounds {}. If they are lost for good, --since {}{} accepts that",
         ranges.join(", "),
+        task.map_or(String::new(), |name| format!("{name}=")),
         rounds.last()? + 1
     ))
 }
 
-/// Lists each path from an order without a known predecessor to one without a successor.
-fn list_chains(orders: Vec<Arc<Signed<Order>>>) -> impl Iterator<Item = Vec<Arc<Signed<Order>>>> {
+/// Lists each path from an order without a known predecessor to one without a successor. Of the copies of an order, it
+/// takes the last.
+pub(super) fn list_chains(orders: Vec<Arc<Signed<Order>>>) -> impl Iterator<Item = Transcript> {
     let by_digest = BTreeMap::from_iter(
         orders
             .iter()
@@ -278,6 +323,9 @@ fn list_chains(orders: Vec<Arc<Signed<Order>>>) -> impl Iterator<Item = Vec<Arc<
         let mut chain =
             Vec::from_iter(std::iter::successors(by_digest.get(&head), find_previous).cloned());
         chain.reverse();
-        chain
+        Transcript {
+            orders: chain,
+            ..Transcript::default()
+        }
     })
 }

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     fmt,
     net::SocketAddr,
     sync::Arc,
@@ -19,16 +20,29 @@ use prometheus_client::{
     registry::Registry,
 };
 use proofgate_client::{Error, Operator};
-use proofgate_core::DEFAULT_TASK_NAME;
-use tokio::time::{sleep, timeout};
+use proofgate_core::{DEFAULT_TASK_NAME, Digest};
+use proofgate_proto::operator::ReportArchived;
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
-use super::{contents::describe_gap, writer::ArchiveWriter};
+use super::{
+    contents::describe_gap,
+    since::SinceOption,
+    store::Store,
+    writer::{ArchiveWriter, follow_orders},
+};
 use crate::{client_options::ClientOptions, output::print_line};
 
 /// The end of a round wakes the follower. An order, or the end of a failure, is noticed within this time.
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
 /// A deleted object is noticed within this time.
 const LISTING_INTERVAL: Duration = Duration::from_secs(3_600);
+/// A coordinator that has missed a report gets another within this time.
+const REPORT_INTERVAL: Duration = Duration::from_secs(60);
+/// A report with this many pending rounds fits into its message.
+const MAX_PENDING_ROUND_COUNT: usize = 256;
 
 #[derive(Args)]
 pub struct ArchiveOptions {
@@ -38,9 +52,8 @@ pub struct ArchiveOptions {
     /// Keep running, and add each round and each order
     #[arg(long)]
     follow: bool,
-    /// Missing data of earlier rounds is no gap, such as that of rounds which expired before the archive began. It applies to the default task, or to --task
-    #[arg(long = "since", value_name = "ROUND", default_value_t = 1)]
-    first_round: u64,
+    #[command(flatten)]
+    since: SinceOption,
     /// Serve /metrics at this address, such as 127.0.0.1:9190
     #[arg(long, value_name = "ADDRESS", requires = "follow")]
     monitor_address: Option<SocketAddr>,
@@ -99,22 +112,30 @@ impl Collector for TaskMetrics {
 
 impl ArchiveOptions {
     pub async fn run(self) -> anyhow::Result<()> {
-        let operator = Operator::from_session(self.client.open_task_session().await?)?;
+        let cluster = Operator::open(&self.client.load_config()?)?;
+        // No retry repairs a wrong location or missing credentials.
+        Store::open(&self.location, "")?;
+        let name = self.client.get_task_name();
+        if !self.follow {
+            return self
+                .update_tasks(cluster.select_retained_task(name).await?)
+                .await;
+        }
         let (metrics, mut registry) = (
             TaskMetrics::default(),
             Registry::with_prefix("proofgate_archive"),
         );
-        metrics
-            .0
-            .lock()
-            .insert(get_task_name(&operator), Arc::default());
+        let label = (name != DEFAULT_TASK_NAME).then(|| name.to_owned());
+        metrics.0.lock().insert(label, Arc::default());
         registry.register_collector(Box::new(metrics.clone()));
         let write = async {
-            let writer = ArchiveWriter::open(operator, &self.location).await?;
-            match self.follow {
-                true => self.follow_tasks(writer, &metrics).await,
-                false => self.update_tasks(writer).await,
-            }
+            let operator = loop {
+                match cluster.select_task(name).await {
+                    Err(error @ Error::Timeout { .. }) => wait_for_retry(error.into()).await?,
+                    result => break result?,
+                }
+            };
+            self.follow_tasks(operator, &metrics).await
         };
         let Some(address) = self.monitor_address else {
             return write.await;
@@ -125,48 +146,40 @@ impl ArchiveOptions {
         }
     }
 
-    /// Opens the further tasks that this key may read and that are not `known`, unless `--task` selects one.
-    async fn open_new_tasks(
+    /// Selects the further tasks that this key may read and that are not `known`, unless `--task` selects one.
+    async fn select_new_tasks(
         &self,
         operator: &Operator,
         known: &BTreeSet<String>,
-    ) -> anyhow::Result<Vec<ArchiveWriter>> {
-        let mut writers = Vec::new();
+    ) -> anyhow::Result<Vec<Operator>> {
+        let mut operators = Vec::new();
         if self.client.task.is_none() {
             for task in operator.get_session().list_tasks().await? {
                 if task.name != DEFAULT_TASK_NAME && !known.contains(&task.name) {
-                    let operator = operator.select_task(&task.name).await?;
-                    writers.push(ArchiveWriter::open(operator, &self.location).await?);
+                    operators.push(operator.select_task(&task.name).await?);
                 }
             }
         }
-        Ok(writers)
+        Ok(operators)
     }
 
     /// Updates each task once, and fails if anything is missing.
-    async fn update_tasks(&self, mut writer: ArchiveWriter) -> anyhow::Result<()> {
-        let update_task = async |writer: &mut ArchiveWriter| {
+    async fn update_tasks(&self, operator: Operator) -> anyhow::Result<()> {
+        let update_task = async |operator| {
+            let mut writer = ArchiveWriter::open(operator, &self.location).await?;
             writer.update_archive().await?;
-            print_progress(writer)?;
+            print_progress(&writer)?;
             let unconfirmed = writer.data.quorum_error.as_ref().map(|error| {
                 format!("any later round or order: no majority has confirmed that there is none ({error})")
             });
-            anyhow::Ok(Vec::from_iter(
-                self.list_gaps(writer).into_iter().chain(unconfirmed),
-            ))
+            let gaps = Vec::from_iter(self.list_gaps(&writer).into_iter().chain(unconfirmed));
+            anyhow::Ok((gaps, writer.data.tasks))
         };
-        let mut gaps = update_task(&mut writer).await?;
-        if writer.data.chain.describe_missing_tasks(&[]).is_some() {
-            match self
-                .open_new_tasks(&writer.operator, &BTreeSet::new())
-                .await
-            {
-                Ok(writers) => {
-                    for mut writer in writers {
-                        gaps.extend(update_task(&mut writer).await?);
-                    }
-                }
-                Err(error) => gaps.push(format!("the further tasks: {error:#}")),
+        let (mut gaps, tasks) = update_task(operator.clone()).await?;
+        for task in tasks.into_iter().filter(|_| self.client.task.is_none()) {
+            match update_task(operator.to_task(task.clone())?).await {
+                Ok((own, _)) => gaps.extend(own),
+                Err(error) => gaps.push(format!("the task {}: {error:#}", task.name)),
             }
         }
         ensure!(
@@ -177,30 +190,41 @@ impl ArchiveOptions {
         Ok(())
     }
 
-    /// Follows the task of `writer`, and each further one from its creation on. None waits for another.
-    async fn follow_tasks(
-        &self,
-        writer: ArchiveWriter,
-        metrics: &TaskMetrics,
-    ) -> anyhow::Result<()> {
-        let follow = |writer: ArchiveWriter| {
-            let name = get_task_name(&writer.operator);
-            self.follow_task(writer, metrics.0.lock().entry(name).or_default().clone())
+    /// Follows the task of `operator`, and each further one from its creation on. None waits for another.
+    async fn follow_tasks(&self, operator: Operator, metrics: &TaskMetrics) -> anyhow::Result<()> {
+        let follow = async |operator: Operator| {
+            let metrics = metrics
+                .0
+                .lock()
+                .entry(get_task_name(&operator))
+                .or_default()
+                .clone();
+            // Until the archive is read, the coordinators keep all that they have.
+            let (sender, receiver) = watch::channel(ReportArchived {
+                archive: Digest::compute(self.location.as_bytes()),
+                archived_round: 0,
+                pending_rounds: Vec::new(),
+                follows_all_tasks: self.client.task.is_none(),
+            });
+            tokio::select! {
+                result = self.follow_task(&operator, metrics, &sender) => result,
+                never = send_reports(&operator, receiver) => match never {},
+            }
         };
-        let (operator, mut known) = (writer.operator.to_cluster(), BTreeSet::new());
-        let mut followers = FuturesUnordered::from_iter([follow(writer)]);
+        let mut followers = FuturesUnordered::from_iter([follow(operator.clone())]);
+        let (operator, mut known) = (operator.to_cluster(), BTreeSet::new());
         let mut delay = Duration::ZERO;
         loop {
             let opened = tokio::select! {
                 Some(result) = followers.next() => return result,
-                opened = sleep(delay).then(|()| self.open_new_tasks(&operator, &known)) => opened,
+                opened = sleep(delay).then(|()| self.select_new_tasks(&operator, &known)) => opened,
             };
-            for writer in opened.unwrap_or_else(|error| {
+            for operator in opened.unwrap_or_else(|error| {
                 tracing::warn!("cannot open the further tasks, and will retry: {error:#}");
                 Vec::new()
             }) {
-                known.extend(get_task_name(&writer.operator));
-                followers.push(follow(writer));
+                known.extend(get_task_name(&operator));
+                followers.push(follow(operator));
             }
             delay = POLL_INTERVAL;
         }
@@ -209,10 +233,16 @@ impl ArchiveOptions {
     /// Runs until the cluster refuses this key, or contradicts the archive. It outlasts any outage of the cluster or the store.
     async fn follow_task(
         &self,
-        mut writer: ArchiveWriter,
+        operator: &Operator,
         metrics: Arc<Metrics>,
+        report: &watch::Sender<ReportArchived>,
     ) -> anyhow::Result<()> {
-        let operator = writer.operator.clone();
+        let mut writer = loop {
+            match ArchiveWriter::open(operator.clone(), &self.location).await {
+                Ok(writer) => break writer,
+                Err(error) => wait_for_retry(error).await?,
+            }
+        };
         let (session, mut listed_at) = (operator.get_session(), Instant::now());
         let (mut is_current, mut reported_gaps) = (false, Vec::new());
         loop {
@@ -232,8 +262,19 @@ impl ArchiveOptions {
                     || head != Some(chain.get_charter().map(|_| chain.get_head()))
                 {
                     is_current = false;
-                    writer.update_archive().await?;
+                    let order_count = chain.get_orders().len();
+                    tokio::select! {
+                        result = writer.update_archive() => result?,
+                        never = follow_orders(operator, &self.location, order_count) => match never {},
+                    }
                     is_current = writer.data.quorum_error.is_none() && writer.failures.is_empty();
+                    report.send_modify(|it| {
+                        (it.archived_round, it.pending_rounds) =
+                            (writer.archived_round, writer.pending_rounds.clone());
+                        if it.pending_rounds.len() > MAX_PENDING_ROUND_COUNT {
+                            it.archived_round = it.pending_rounds.drain(..).min().unwrap_or(1) - 1;
+                        }
+                    });
                     print_progress(&writer)?;
                 }
                 metrics.round.set(writer.archived_round as i64);
@@ -245,12 +286,7 @@ impl ArchiveOptions {
                 anyhow::Ok(())
             };
             if let Err(error) = update.await {
-                if let Some(Error::Rejected { .. } | Error::Inconsistent(_)) = error.downcast_ref()
-                {
-                    return Err(error);
-                }
-                tracing::warn!("cannot update the archive, and will retry: {error:#}");
-                sleep(POLL_INTERVAL).await;
+                wait_for_retry(error).await?;
                 continue;
             }
             let gaps = self.list_gaps(&writer);
@@ -268,16 +304,16 @@ impl ArchiveOptions {
 
     fn list_gaps(&self, writer: &ArchiveWriter) -> Vec<String> {
         let task = get_task_name(&writer.operator).filter(|_| self.client.task.is_none());
-        let first_round = if task.is_some() { 1 } else { self.first_round };
+        let name = task.as_deref().unwrap_or(self.client.get_task_name());
+        let first_round = self.since.get_first_round(name, task.is_none());
         let rounds = writer.incomplete_rounds.range(first_round..);
         let next_round = writer.archived_round + 1;
         let skipped = (first_round > next_round).then(|| {
             format!(
-                "round {next_round}, so --since {} would hide gaps in rounds that have not ended",
-                self.first_round
+                "round {next_round}, so --since {first_round} would hide gaps in rounds that have not ended"
             )
         });
-        (describe_gap(&rounds.copied().collect()).into_iter())
+        (describe_gap(&rounds.copied().collect(), task.as_deref()).into_iter())
             .chain(skipped)
             .chain(writer.failures.iter().cloned())
             .chain(writer.archive.describe_damage())
@@ -286,6 +322,34 @@ impl ArchiveOptions {
                     .map_or(gap.clone(), |name| format!("in the task {name}, {gap}"))
             })
             .collect()
+    }
+}
+
+/// Returns `error` if the cluster has refused this key or contradicts the archive, and otherwise waits.
+async fn wait_for_retry(error: anyhow::Error) -> anyhow::Result<()> {
+    if let Some(Error::Rejected { .. } | Error::Inconsistent(_)) = error.downcast_ref() {
+        return Err(error);
+    }
+    tracing::warn!("cannot update the archive, and will retry: {error:#}");
+    sleep(POLL_INTERVAL).await;
+    Ok(())
+}
+
+/// Tells the coordinators which rounds they must keep, whenever that changes. It goes on while the store is down.
+async fn send_reports(
+    operator: &Operator,
+    mut reports: watch::Receiver<ReportArchived>,
+) -> Infallible {
+    loop {
+        let report = reports.borrow_and_update().clone();
+        let mut interval = REPORT_INTERVAL;
+        if let Err(error) = operator.report_archived(report).await {
+            tracing::warn!(
+                "cannot ask the coordinators to keep the rounds that are not archived, and will retry: {error}"
+            );
+            interval = POLL_INTERVAL;
+        }
+        _ = timeout(interval, reports.changed()).await;
     }
 }
 

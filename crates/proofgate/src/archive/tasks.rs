@@ -1,29 +1,51 @@
 //! Finds the further tasks of a cluster in stored statements, without a running node.
 
+use std::collections::BTreeMap;
+
 use anyhow::Context;
-use proofgate_core::{Consortium, DEFAULT_TASK_NAME, NamedTask, state::Transcript};
+use proofgate_core::{
+    Consortium, DEFAULT_TASK_NAME, NamedTask, Statement,
+    state::{Operation, Transcript},
+};
 
 use super::{
-    contents::{Archive, ORDERS},
+    contents::{Archive, ORDERS, list_chains},
     store::Store,
 };
 
-impl Archive {
-    /// Lists the further tasks of the cluster of `consortium` that have objects under `location`.
-    pub async fn list_tasks(
-        location: &str,
-        consortium: &Consortium,
-    ) -> anyhow::Result<Vec<NamedTask>> {
-        let mut tasks = Vec::new();
+/// What the tasks of one cluster have in common in an archive.
+#[derive(Default)]
+pub struct ArchivedCluster {
+    /// The further tasks that have objects.
+    pub tasks: Vec<NamedTask>,
+    /// The unverified chains of the orders of all tasks. Each task has a copy of its own, and any of them may lag.
+    pub chains: Vec<Transcript>,
+}
+
+impl ArchivedCluster {
+    /// Reads the orders of every task of the cluster of `consortium` under `location`.
+    pub async fn read(location: &str, consortium: &Consortium) -> anyhow::Result<Self> {
+        let (mut tasks, mut orders) = (Vec::new(), BTreeMap::new());
         for id in Store::list_tasks(location).await? {
-            let mut archive = Self::open(location, &consortium.to_task(id), true).await?;
-            let orders = Transcript {
+            let mut archive = Archive::open(location, &consortium.to_task(id), true).await?;
+            let own = [Transcript {
                 orders: archive.read_statements(ORDERS).await?,
                 ..Transcript::default()
-            };
-            tasks.extend(list_created_tasks(consortium, &[orders]).find(|task| task.id == id));
+            }];
+            tasks.extend(list_created_tasks(consortium, &own).find(|task| task.id == id));
+            for order in
+                (own[0].orders.iter()).filter(|it| it.statement.cluster_id == consortium.cluster_id)
+            {
+                let known =
+                    orders.entry((order.statement.compute_digest(), order.signature.to_bytes()));
+                let known = known.or_insert_with(|| order.clone());
+                if matches!(known.statement.operation, Operation::Sealed(_)) {
+                    *known = order.clone();
+                }
+            }
         }
-        Ok(tasks)
+        let chains = list_chains(orders.into_values().collect()).collect();
+        Ok(Self { tasks, chains })
     }
 }
 

@@ -8,10 +8,14 @@ use proofgate_client::{
     RetainedData,
     audit::{self, AuditBundle, PublishedData},
 };
-use proofgate_core::{Consortium, NamedTask};
+use proofgate_core::{Consortium, DEFAULT_TASK_NAME};
 use proofgate_proto::load_consortium;
 
-use super::{contents::*, tasks::select_tasks};
+use super::{
+    contents::*,
+    since::SinceOption,
+    tasks::{ArchivedCluster, select_tasks},
+};
 use crate::{export::verify_stored_bundle, output::print_line};
 
 #[derive(Args)]
@@ -19,10 +23,9 @@ pub struct VerifyOptions {
     /// The location that `proofgate archive --to` has written
     #[arg(value_name = "URL")]
     location: String,
-    /// Audit the rounds from this one on. The chains of certificates and orders are always verified whole
-    #[arg(long = "since", value_name = "ROUND", default_value_t = 1)]
-    first_round: u64,
-    /// Audit only this task [default: all tasks, and --since applies to the default one]
+    #[command(flatten)]
+    since: SinceOption,
+    /// Audit only this task [default: all tasks]
     #[arg(long, value_name = "NAME")]
     task: Option<String>,
     /// The cluster's root of trust
@@ -34,15 +37,15 @@ impl VerifyOptions {
     /// Checks all that it can, and then fails if anything is missing or invalid.
     pub async fn run(self) -> anyhow::Result<()> {
         let consortium = load_consortium(&self.consortium)?;
-        let tasks = Archive::list_tasks(&self.location, &consortium).await?;
-        let (consortium, tasks) = select_tasks(consortium, tasks, self.task.as_deref())?;
-        let mut defects = self
-            .verify_task(&consortium, self.first_round, &tasks)
-            .await?;
+        let cluster = ArchivedCluster::read(&self.location, &consortium).await?;
+        let (consortium, tasks) =
+            select_tasks(consortium, cluster.tasks.clone(), self.task.as_deref())?;
+        let mut defects = self.verify_task(&consortium, None, &cluster).await?;
         for task in &tasks {
             print_line(format_args!("task {}:", task.name))?;
+            let consortium = consortium.to_task(task.id);
             let own = self
-                .verify_task(&consortium.to_task(task.id), 1, &[])
+                .verify_task(&consortium, Some(&task.name), &cluster)
                 .await?;
             defects.extend(
                 own.iter()
@@ -57,15 +60,17 @@ impl VerifyOptions {
         Ok(())
     }
 
-    /// Audits the task of `consortium` from `first_round` on, and returns what it lacks. The archive has `tasks` too.
+    /// Audits the task of `consortium`, and returns what it lacks. It has `name`, unless it is the selected one.
     async fn verify_task(
         &self,
         consortium: &Consortium,
-        first_round: u64,
-        tasks: &[NamedTask],
+        name: Option<&str>,
+        ArchivedCluster { tasks, chains }: &ArchivedCluster,
     ) -> anyhow::Result<Vec<String>> {
+        let selected = self.task.as_deref().unwrap_or(DEFAULT_TASK_NAME);
+        let first_round = (self.since).get_first_round(name.unwrap_or(selected), name.is_none());
         let mut archive = Archive::open(&self.location, consortium, false).await?;
-        let (data, mut defects) = archive.read_verified(consortium).await?;
+        let (data, mut defects) = archive.read_verified(consortium, chains).await?;
         defects.extend(
             data.chain
                 .describe_missing_tasks(tasks)
@@ -121,7 +126,7 @@ impl VerifyOptions {
         print_line(format_args!(
             "verified: the audits and the models of {audit_count} published rounds\nnot checked: that no round or order has followed these; compare them with `proofgate status`"
         ))?;
-        defects.extend(describe_gap(&incomplete_rounds));
+        defects.extend(describe_gap(&incomplete_rounds, name));
         if first_round > certificates.len().max(1) as u64 {
             defects.push(format!(
                 "round {0}, so --since {0} audits nothing",
@@ -141,12 +146,12 @@ pub async fn read_archived_bundle(
     includes_proofs: bool,
 ) -> anyhow::Result<AuditBundle> {
     let tasks = match task {
-        Some(_) => Archive::list_tasks(location, &consortium).await?,
+        Some(_) => ArchivedCluster::read(location, &consortium).await?.tasks,
         None => Vec::new(),
     };
     let consortium = &select_tasks(consortium, tasks, task)?.0;
     let mut archive = Archive::open(location, consortium, false).await?;
-    let (data, _) = archive.read_verified(consortium).await?;
+    let (data, _) = archive.read_verified(consortium, &[]).await?;
     let round = round.unwrap_or(data.certificates.len() as u64);
     read_bundle(&archive, &data, round, includes_proofs).await
 }

@@ -1,15 +1,20 @@
 //! Adds to an archive what a cluster has and the archive lacks.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 
 use anyhow::Context;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use proofgate_client::{Operator, RetainedData};
+use proofgate_client::{Error, Operator, RetainedData};
 use proofgate_core::Certificate;
 
-use super::contents::*;
+use super::{contents::*, store::Store};
 use crate::export::{ClusterSource, Source};
+
+/// After this many failed writes in a row, an update goes on to the statements. They succeed unless the store is down.
+const MAX_WRITE_FAILURE_COUNT: usize = 3;
+/// While an update runs, an order is written within this time.
+const ORDER_POLL_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct ArchiveWriter {
     pub operator: Operator,
@@ -20,7 +25,9 @@ pub struct ArchiveWriter {
     pub archived_round: u64,
     /// Those among them that lack any data.
     pub incomplete_rounds: BTreeSet<u64>,
-    /// What the latest update could not download, although the cluster should have it.
+    /// Those among them whose missing data a later update may get.
+    pub pending_rounds: Vec<u64>,
+    /// What the latest update could not copy, although the cluster should have it.
     pub failures: Vec<String>,
 }
 
@@ -29,7 +36,8 @@ impl ArchiveWriter {
     pub async fn open(operator: Operator, location: &str) -> anyhow::Result<Self> {
         let consortium = operator.get_session().get_consortium();
         let mut archive = Archive::open(location, consortium, true).await?;
-        let (data, _) = archive.read_verified(consortium).await?;
+        archive.read_errors = None;
+        let (data, _) = archive.read_verified(consortium, &[]).await?;
         (operator.get_session()).learn_committees(data.committees.get_changes_after(0))?;
         Ok(Self {
             operator,
@@ -37,6 +45,7 @@ impl ArchiveWriter {
             data,
             archived_round: 0,
             incomplete_rounds: BTreeSet::new(),
+            pending_rounds: Vec::new(),
             failures: Vec::new(),
         })
     }
@@ -70,21 +79,31 @@ impl ArchiveWriter {
             data,
             archive,
             failures: &mut self.failures,
+            is_pending: false,
+            write_failure_count: 0,
         };
         for state in list_restored_models(data) {
             for blob in state.list_blobs() {
-                copier.copy_object(DataObject::Blob(blob), true).await?;
+                copier.copy_object(DataObject::Blob(blob), true).await;
             }
         }
         let new_certificates = &data.certificates[self.archived_round as usize..];
         let earlier = (self.incomplete_rounds.range(..=self.archived_round))
             .map(|&round| &data.certificates[round as usize - 1]);
-        let rounds = Vec::from_iter(earlier.chain(new_certificates).map(|it| &it.statement));
-        let mut incomplete_rounds = BTreeSet::new();
+        // An object that the store keeps refusing must not delay the later rounds.
+        let rounds = Vec::from_iter(
+            new_certificates
+                .iter()
+                .chain(earlier)
+                .map(|it| &it.statement),
+        );
+        let (mut incomplete_rounds, mut pending_rounds) = (BTreeSet::new(), Vec::new());
         for &certificate in &rounds {
             let is_retained = retained_rounds.contains(&certificate.round);
-            if !copier.copy_round(certificate, is_retained).await? {
+            copier.is_pending = false;
+            if !copier.copy_round(certificate, is_retained).await {
                 incomplete_rounds.insert(certificate.round);
+                pending_rounds.extend(copier.is_pending.then_some(certificate.round));
             }
         }
 
@@ -109,8 +128,36 @@ impl ArchiveWriter {
             certificates.map(|it| encode_statement(CERTIFICATES, it.statement.round, it));
         write_statements(archive, certificates).await?;
         self.archived_round = data.certificates.len() as u64;
-        self.incomplete_rounds = incomplete_rounds;
+        (self.incomplete_rounds, self.pending_rounds) = (incomplete_rounds, pending_rounds);
         Ok(())
+    }
+}
+
+/// Writes the orders after the first `order_count` as they arrive. It runs beside an update, so that no download delays a revocation.
+pub async fn follow_orders(
+    operator: &Operator,
+    location: &str,
+    mut order_count: usize,
+) -> Infallible {
+    let (task, mut head) = (operator.get_session().get_consortium().get_task_id(), None);
+    loop {
+        tokio::time::sleep(ORDER_POLL_INTERVAL).await;
+        let write_orders = async {
+            if operator.get_chain_head().await? != head {
+                let chain = operator.get_ordered_state().await?.chain;
+                let store = Store::open(location, &task.to_string())?;
+                for (order, index) in chain.get_orders().iter().zip(0..).skip(order_count) {
+                    let (key, bytes) = encode_statement(ORDERS, index, order);
+                    store.create_object(&key, bytes).await?;
+                    order_count += 1;
+                }
+                head = Some(chain.get_head());
+            }
+            anyhow::Ok(())
+        };
+        if let Err(error) = write_orders.await {
+            tracing::debug!("cannot archive the latest orders during an update: {error:#}");
+        }
     }
 }
 
@@ -119,15 +166,15 @@ struct DataCopier<'a> {
     data: &'a RetainedData,
     archive: &'a mut Archive,
     failures: &'a mut Vec<String>,
+    /// Whether a copy has failed for a cause that may end.
+    is_pending: bool,
+    /// The writes that have failed since one has succeeded.
+    write_failure_count: usize,
 }
 
 impl DataCopier<'_> {
     /// Returns whether the archive then has all of the round.
-    async fn copy_round(
-        &mut self,
-        certificate: &Certificate,
-        is_retained: bool,
-    ) -> anyhow::Result<bool> {
+    async fn copy_round(&mut self, certificate: &Certificate, is_retained: bool) -> bool {
         let publication = certificate.get_publication();
         let mut is_complete =
             publication.is_none() || self.data.announcements.contains_key(&certificate.round);
@@ -135,26 +182,39 @@ impl DataCopier<'_> {
         let is_due =
             is_retained && publication.is_some_and(|it| self.data.is_stored(it.participants));
         for object in list_round_objects(self.data, certificate) {
-            is_complete &= self.copy_object(object, is_due).await?;
+            is_complete &= self.copy_object(object, is_due).await;
         }
-        Ok(is_complete)
+        is_complete
     }
 
-    /// Returns whether the archive then has `object`. It fails only if it cannot write.
-    async fn copy_object(&mut self, object: DataObject, is_due: bool) -> anyhow::Result<bool> {
+    /// Returns whether the archive then has `object`.
+    async fn copy_object(&mut self, object: DataObject, is_due: bool) -> bool {
         let is_listed = matches!(object, DataObject::Blob(blob) if self.data.is_stored(blob));
         if self.archive.has_object(object) || !(is_due || is_listed) {
-            return Ok(self.archive.has_object(object));
+            return self.archive.has_object(object);
+        }
+        if self.write_failure_count >= MAX_WRITE_FAILURE_COUNT {
+            self.is_pending = true;
+            return false;
         }
         let key = object.get_key();
-        match self.download_object(object).await {
+        let result = match self.download_object(object).await {
             Ok(bytes) => {
-                self.archive.store.create_object(&key, bytes).await?;
-                self.archive.keys.insert(key);
+                let result = self.archive.store.create_object(&key, bytes).await;
+                self.write_failure_count =
+                    result.as_ref().map_or(self.write_failure_count + 1, |()| 0);
+                result
             }
-            Err(error) => self.failures.push(format!("{key}: {error}")),
+            Err(error) => Err(error),
+        };
+        match result {
+            Ok(()) => _ = self.archive.keys.insert(key),
+            Err(error) => {
+                self.is_pending |= !matches!(error.downcast_ref(), Some(Error::NotFound(_)));
+                self.failures.push(format!("{key}: {error:#}"));
+            }
         }
-        Ok(self.archive.has_object(object))
+        self.archive.has_object(object)
     }
 
     async fn download_object(&mut self, object: DataObject) -> anyhow::Result<Bytes> {

@@ -1,14 +1,22 @@
 //! Exports a running cluster.
 
-use std::path::Path;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
 
-use proofgate_client::Operator;
-use proofgate_core::{DEFAULT_TASK_NAME, NamedTask};
+use proofgate_client::{Operator, RetainedData};
+use proofgate_core::NamedTask;
 
 use super::{
+    outdated::{describe_missed_rounds, list_outdated_tasks},
+    rounds::{Omission, RoundFiles},
     source::ClusterSource,
     writer::{ExportWriter, report_omissions},
 };
+
+/// The parts of an export are read one after another. Those that an order has outdated meanwhile are read again, up to this many times in all.
+const MAX_PASS_COUNT: usize = 8;
 
 /// Writes the export of the task of `operator` to `path`, with every further task that it may read if `has_all_tasks`.
 /// `docs/operator-guide.md` lists its files. If anything is missing, it writes all the rest and then fails. Until it has
@@ -28,7 +36,10 @@ async fn export_task(
     path: &Path,
     has_all_tasks: bool,
 ) -> anyhow::Result<Vec<String>> {
-    let session = operator.get_session();
+    let (session, task) = (
+        operator.get_session(),
+        operator.get_session().get_consortium().get_task_id(),
+    );
     let mut writer =
         ExportWriter::open(session.get_consortium(), Some(session.get_identity()), path)?;
     let known = writer.to_transcript();
@@ -38,18 +49,63 @@ async fn export_task(
     let mut omissions = files.export_rounds(&retained).await?;
     if !omissions.is_empty() && retained.quorum_error.is_none() && !files.source.has_timed_out {
         // A round may have expired during its download.
-        let orders = retained.chain.get_orders().to_vec();
-        retained = (operator.read_retained(retained.certificates, &orders)).await?;
-        let earlier = std::mem::replace(&mut omissions, files.export_rounds(&retained).await?);
-        for (round, omission) in earlier {
-            if !retained.announcements.contains_key(&round) {
-                tracing::warn!(
-                    "round {round} has expired during the export, which lacks {omission}"
-                );
+        retained = export_again(operator, retained, &mut files, &mut omissions).await?;
+    }
+    if retained.quorum_error.is_some() {
+        writer.check_previous_export()?;
+    }
+
+    // By name, why the export of a task has failed, and what it lacks.
+    let mut task_results = BTreeMap::new();
+    let (mut descriptions, mut outdated) = (Vec::new(), Vec::new());
+    for pass in 1..=MAX_PASS_COUNT {
+        if has_all_tasks {
+            // One that the directory has must not stay behind the others, even if this key may not read it.
+            for task in BTreeSet::from_iter(retained.tasks.iter().chain(&writer.tasks).cloned()) {
+                if task_results.contains_key(&task.name) && !outdated.contains(&Some(task.clone()))
+                {
+                    continue;
+                }
+                let export = async |path: &Path| {
+                    let operator = operator.to_task(task.clone())?;
+                    Box::pin(export_task(&operator, path, false)).await
+                };
+                let mut failures = Vec::new();
+                let omissions = writer.add_task(&task, &mut failures, export).await;
+                task_results.insert(task.name, (failures, omissions));
             }
         }
+        let found = list_outdated_tasks(path, &retained.chain, &writer.tasks);
+        let missed = describe_missed_rounds(&retained.chain, task, retained.certificates.len());
+        descriptions = Vec::from_iter(found.iter().map(ToString::to_string).chain(missed.clone()));
+        outdated = Vec::from_iter(
+            found
+                .into_iter()
+                .map(|it| it.task)
+                .chain(missed.map(|_| None)),
+        );
+        // A task that has failed, or is not exported, stays as it is.
+        let has_succeeded = |task: &NamedTask| {
+            task_results
+                .get(&task.name)
+                .is_some_and(|it| it.0.is_empty())
+        };
+        outdated.retain(|task| task.as_ref().is_none_or(has_succeeded));
+        if outdated.is_empty() || retained.quorum_error.is_some() || pass == MAX_PASS_COUNT {
+            break;
+        }
+        if outdated.contains(&None) {
+            retained = export_again(operator, retained, &mut files, &mut omissions).await?;
+        }
     }
-    let mut descriptions = Vec::from_iter(omissions.iter().map(|(_, omission)| omission.clone()));
+    if let Some(missing) = retained
+        .chain
+        .describe_missing_tasks(&writer.tasks)
+        .filter(|_| has_all_tasks)
+    {
+        tracing::warn!("the export lacks {missing}; a key exports only the tasks that it may read");
+    }
+    descriptions.extend(omissions.iter().map(|(_, omission)| omission.clone()));
     if let Some(error) = &retained.quorum_error {
         writer.check_previous_export()?;
         descriptions.push(format!(
@@ -58,48 +114,36 @@ async fn export_task(
         ));
         writer.complete_administration(&mut retained);
     }
-    let mut task_omissions = Vec::new();
-    if has_all_tasks && retained.chain.describe_missing_tasks(&[]).is_some() {
-        let mut tasks = writer.tasks.clone();
-        // Only a majority lists the tasks.
-        if retained.quorum_error.is_none() {
-            let listed = session
-                .list_tasks()
-                .await?
-                .into_iter()
-                .filter(|it| it.name != DEFAULT_TASK_NAME);
-            tasks = Vec::from_iter(listed.map(|it| NamedTask {
-                id: it.id,
-                name: it.name,
-            }));
-        }
-        for task in &tasks {
-            let export = async |path: &Path| {
-                Box::pin(export_task(
-                    &operator.select_task(&task.name).await?,
-                    path,
-                    false,
-                ))
-                .await
-            };
-            task_omissions.extend(writer.add_task(task, &mut descriptions, export).await);
-        }
-        if let Some(missing) = retained.chain.describe_missing_tasks(&writer.tasks) {
-            tracing::warn!(
-                "the export lacks {missing}; a key exports only the tasks that it may read"
-            );
-        }
-    }
+    let (failures, task_omissions): (Vec<_>, Vec<_>) = task_results.into_values().unzip();
+    descriptions.extend(failures.concat());
     let listing = files.finish_rounds(&retained)?;
     let index = writer.commit_export(retained, listing, descriptions.clone())?;
     if let Some(previous) = &writer.previous {
         let last_round = previous.audit_rounds.last().copied().unwrap_or(0);
         let is_new = |round| round > last_round && omissions.iter().all(|it| it.0 != round);
-        if let Some(rounds) = index.describe_missing_bundles(is_new) {
-            tracing::warn!(
-                "the export lacks {rounds} for good: the cluster has not retained them since the previous export. Export at least once per retained_rounds"
-            );
+        descriptions.extend(index.describe_missing_bundles(is_new).map(|rounds| format!(
+            "{rounds} for good: the cluster has not retained them since the previous export. Export at least once per retained_rounds, or run `proofgate archive --follow`"
+        )));
+    }
+    Ok([descriptions, task_omissions.concat()].concat())
+}
+
+/// Reads what has followed `previous`, stages its files, and replaces `omissions`.
+async fn export_again(
+    operator: &Operator,
+    previous: RetainedData,
+    files: &mut RoundFiles<'_, ClusterSource<'_>>,
+    omissions: &mut Vec<Omission>,
+) -> anyhow::Result<RetainedData> {
+    let orders = previous.chain.get_orders();
+    let retained = operator
+        .read_retained(previous.certificates, orders)
+        .await?;
+    let earlier = std::mem::replace(omissions, files.export_rounds(&retained).await?);
+    for (round, omission) in earlier {
+        if !retained.announcements.contains_key(&round) {
+            tracing::warn!("round {round} has expired during the export, which lacks {omission}");
         }
     }
-    Ok([descriptions, task_omissions].concat())
+    Ok(retained)
 }

@@ -34,6 +34,7 @@ pub const SIZES_FILE: &str = "sizes.csv";
 pub const OPERATIONS_FILE: &str = "operations.json";
 pub const MODELS_DIRECTORY: &str = "models";
 pub const AUDITS_DIRECTORY: &str = "audits";
+const TASKS_DIRECTORY: &str = "tasks";
 const UNLINKED_DIRECTORY: &str = "unlinked";
 const STAGING_DIRECTORY: &str = ".staging";
 /// A staged file with this name stands for the removal of [`SIZES_FILE`].
@@ -168,7 +169,7 @@ impl Index {
 /// Returns the directory of the further `task` in the export at `path`.
 pub fn get_task_path(path: &Path, task: &NamedTask) -> anyhow::Result<PathBuf> {
     NamedTask::check_name(&task.name)?;
-    Ok(path.join("tasks").join(&task.name))
+    Ok(path.join(TASKS_DIRECTORY).join(&task.name))
 }
 
 /// Returns the unverified `orders` of an export as its task sees them. Those of any other further task are sealed.
@@ -435,10 +436,10 @@ fn remove_file(path: &Path) -> anyhow::Result<()> {
     }
 }
 
-/// Makes the names in `root` and its two directories durable, where the file system can.
+/// Makes the names in `root` and its directories durable, where the file system can.
 fn sync_directories(root: &Path) -> anyhow::Result<()> {
     use std::io::ErrorKind::{InvalidInput, NotFound, Unsupported};
-    for name in [MODELS_DIRECTORY, AUDITS_DIRECTORY, ""] {
+    for name in [MODELS_DIRECTORY, AUDITS_DIRECTORY, TASKS_DIRECTORY, ""] {
         let path = root.join(name);
         match File::open(&path).and_then(|directory| directory.sync_all()) {
             Err(error) if [NotFound, InvalidInput, Unsupported].contains(&error.kind()) => {}

@@ -6,12 +6,19 @@ use anyhow::{Context, ensure};
 use bytes::Bytes;
 use proofgate_client::audit::AuditBundle;
 use proofgate_core::{
-    BlobRef, ModelState, RoundSettings,
-    state::{OperatorChain, PriorTraining, Roster, derive_prior_training, find_due_replacement},
+    BlobRef, ModelState, RoundSettings, TaskId,
+    state::{
+        Operation, OperatorChain, PriorTraining, Roster, derive_prior_training,
+        find_due_replacement,
+    },
 };
 use proofgate_proto::read_toml;
 
-use super::layout::*;
+use super::{
+    layout::*,
+    outdated::{describe_missed_rounds, list_outdated_tasks},
+    verify::find_task_export,
+};
 
 /// What a task of a new cluster continues with.
 pub struct RestorePoint {
@@ -25,9 +32,11 @@ pub struct RestorePoint {
     pub roster: Roster,
     /// The operators' chain, in the view of the task.
     pub chain: OperatorChain,
-    /// What the export lists as missing.
+    /// What the export lists as missing, or proves to be.
     pub omissions: Vec<String>,
-    /// Those of the further tasks.
+    /// The operations after `chain` that the export of a further task shows.
+    pub missed_operations: Vec<Operation>,
+    /// Those of the further tasks, by name.
     pub tasks: Vec<RestorePoint>,
 }
 
@@ -64,30 +73,15 @@ pub fn read_exported_model(path: &Path, round: u64) -> anyhow::Result<[Bytes; 2]
     ])
 }
 
-/// Reads the files of `state` from the export at `path`, under whichever task, round or order it has them.
-pub fn find_exported_model(path: &Path, state: ModelState) -> anyhow::Result<[Bytes; 2]> {
-    let directory = ExportDirectory(path);
-    let (index, orders) = (directory.read_index()?, directory.read_orders());
-    let certified = (index.certificates.iter().rev().map(|it| &it.statement))
-        .map(|certificate| (certificate.round.to_string(), certificate.state));
-    let chain = to_chain(orders.unwrap_or_default());
-    let mut candidates = (certified.chain(list_ordered_models(chain.get_orders())))
-        .filter(|(_, candidate)| candidate.list_blobs() == state.list_blobs());
-    let found = candidates.find_map(|(stem, _)| read_ordered_model(directory, &stem, state).ok());
-    let is_match = |files: &[Bytes; 2]| {
-        files.each_ref().map(|bytes| BlobRef::compute(bytes)) == state.list_blobs()
-    };
-    let find_in_task = |task| find_exported_model(&get_task_path(path, task).ok()?, state).ok();
-    let found = found.or_else(|| read_exported_model(path, 0).ok().filter(is_match));
-    (found.or_else(|| index.tasks.iter().find_map(find_in_task))).with_context(|| {
-        let hash = state.model.hash;
-        format!("{} has no intact copy of model {hash}", path.display())
-    })
-}
-
-/// Reads the model after `round`, or else the one that the next round would have trained, and what
-/// operators had ordered. It checks the model against the index or its order. The caller checks the signatures.
-pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<RestorePoint> {
+/// Reads the model after `round`, or else the one that the next round would have trained, and what operators had
+/// ordered. It checks the model against the index or its order. `verify` checks the signatures of one task's export. A
+/// further task that cannot be read is left out, as a gap.
+pub fn read_restore_point(
+    path: &Path,
+    round: Option<u64>,
+    verify: &dyn Fn(&Path) -> anyhow::Result<()>,
+) -> anyhow::Result<RestorePoint> {
+    verify(path)?;
     let directory = ExportDirectory(path);
     let index = directory.read_index()?;
     // Releases before 0.3 exported no orders.
@@ -96,66 +90,157 @@ pub fn read_restore_point(path: &Path, round: Option<u64>) -> anyhow::Result<Res
         false => Vec::new(),
     };
     let chain = to_chain(orders);
-    let orders = chain.get_orders();
-    let latest_round = index.certificates.len() as u64;
-    let pending = find_due_replacement(orders, &index.certificates).filter(|_| round.is_none());
-    let (description, files, source_round) = match pending {
-        Some((replacement, state)) => {
-            let description = format!("the ordered model {}", state.model.hash);
-            let files =
-                read_ordered_model(directory, &get_order_stem(replacement.order_index), state);
-            let files = files.with_context(|| {
-                format!("it lacks {description}; --round {latest_round} selects the model before that order")
-            })?;
-            (description, Some(files), replacement.source_round)
-        }
-        // A cluster may train only further tasks.
-        None if round.is_none()
-            && latest_round == 0
-            && chain.find_initial_model().is_none()
-            && (chain.find_task().is_some() || !index.tasks.is_empty()) =>
-        {
-            ("no model".into(), None, None)
-        }
-        None => {
-            let round = round.unwrap_or(latest_round);
-            let files = read_certified_model(directory, &index, &chain, round)?;
-            (format!("round {round}"), Some(files), Some(round))
-        }
+    let mut omissions = index.get_omissions().to_vec();
+    let model = match round {
+        Some(round) => Some(SelectedModel::read(directory, &index, &chain, round)?),
+        None => select_latest_model(directory, &index, &chain, &mut omissions)?,
     };
     let settings: RoundSettings = read_toml(&directory.get_path(SETTINGS_FILE))?;
     let roster: Roster = directory.read_json(ROSTER_FILE)?;
-    let prior_training = source_round.zip(files.as_ref()).map(|(round, files)| {
+    let prior_training = model.as_ref().and_then(|model| {
         let min_participants = settings.resolve_min_participants(roster.banks.len() as u32, 1);
-        let start = (round + 1, BlobRef::compute(&files[0]).hash);
-        derive_prior_training(
-            orders,
+        Some(derive_prior_training(
+            chain.get_orders(),
             &index.certificates,
-            start,
+            (
+                model.source_round? + 1,
+                BlobRef::compute(&model.files[0]).hash,
+            ),
             &settings.training,
             min_participants,
-        )
+        ))
     });
-    let read_task = |task| {
-        let path = get_task_path(path, task)?;
-        read_restore_point(&path, None).with_context(|| path.display().to_string())
-    };
-    let mut omissions = index.get_omissions().to_vec();
-    omissions.extend(chain.describe_missing_tasks(&index.tasks));
+
+    // The steps of a restore must not depend on what has written the export.
+    let (mut names, mut tasks) = (index.tasks.clone(), Vec::new());
+    names.sort_by(|first, second| first.name.cmp(&second.name));
+    names.retain(|task| {
+        let read = find_task_export(path, &index, task)
+            .and_then(|path| read_restore_point(&path, None, verify));
+        let describe = |error| omissions.push(format!("the task {}: {error:#}", task.name));
+        read.map(|it| tasks.push(it)).map_err(describe).is_ok()
+    });
+    let outdated = list_outdated_tasks(path, &chain, &names);
+    let task = TaskId(index.cluster_id.0);
+    let derived = (outdated.iter().map(ToString::to_string))
+        .chain(describe_missed_rounds(
+            &chain,
+            task,
+            index.certificates.len(),
+        ))
+        .chain(chain.describe_missing_tasks(&index.tasks));
+    omissions.extend(derived.filter(|it| !index.get_omissions().contains(it)));
+    let missed = outdated.iter().flat_map(|it| &it.missed_orders);
     Ok(RestorePoint {
-        tasks: index
-            .tasks
-            .iter()
-            .map(read_task)
-            .collect::<Result<_, _>>()?,
+        missed_operations: missed.map(|it| it.statement.operation.clone()).collect(),
+        tasks,
         prior_training: prior_training.filter(|prior| prior.round_count > 0),
-        description,
-        files,
+        description: (model.as_ref()).map_or("no model".into(), |it| it.description.clone()),
+        files: model.map(|it| it.files),
         settings,
         roster,
         chain,
         omissions,
     })
+}
+
+struct SelectedModel {
+    description: String,
+    files: [Bytes; 2],
+    /// The round after which it held, unless an order has loaded it.
+    source_round: Option<u64>,
+}
+
+impl SelectedModel {
+    /// Reads the model after `round`.
+    fn read(
+        directory: ExportDirectory,
+        index: &Index,
+        chain: &OperatorChain,
+        round: u64,
+    ) -> anyhow::Result<Self> {
+        Ok(Self {
+            description: format!("round {round}"),
+            files: read_certified_model(directory, index, chain, round)?,
+            source_round: Some(round),
+        })
+    }
+}
+
+/// Selects the model that the next round would have trained. If that is missing, it adds a gap to `omissions`, and
+/// selects the latest intact one from which it was trained. So it never selects a model that an order has replaced.
+fn select_latest_model(
+    directory: ExportDirectory,
+    index: &Index,
+    chain: &OperatorChain,
+    omissions: &mut Vec<String>,
+) -> anyhow::Result<Option<SelectedModel>> {
+    let latest_round = index.certificates.len() as u64;
+    let mut cause = None;
+    let (expected, description, mut next_round) =
+        match find_due_replacement(chain.get_orders(), &index.certificates) {
+            Some((replacement, state)) => {
+                let description = format!("the ordered model {}", state.model.hash);
+                let stem = get_order_stem(replacement.order_index);
+                match read_ordered_model(directory, &stem, state) {
+                    Ok(files) => {
+                        let source_round = replacement.source_round;
+                        return Ok(Some(SelectedModel {
+                            description,
+                            files,
+                            source_round,
+                        }));
+                    }
+                    Err(error) => {
+                        cause = Some(format!(
+                            "{error:#}; --round {latest_round} selects the model before that order"
+                        ))
+                    }
+                }
+                (Some(state), description, replacement.source_round)
+            }
+            // A cluster may train only further tasks.
+            None if latest_round == 0
+                && chain.find_initial_model().is_none()
+                && (chain.find_task().is_some() || !index.tasks.is_empty()) =>
+            {
+                return Ok(None);
+            }
+            None => (
+                (index.find_certificate(latest_round)).map(|it| it.state),
+                format!("the model of round {latest_round}"),
+                Some(latest_round),
+            ),
+        };
+    while let Some(round) = next_round {
+        match SelectedModel::read(directory, index, chain, round) {
+            Ok(model) => {
+                let blobs = model.files.each_ref().map(|bytes| BlobRef::compute(bytes));
+                if let Some(cause) =
+                    cause.filter(|_| expected.is_some_and(|it| it.list_blobs() != blobs))
+                {
+                    omissions.push(format!(
+                        "an intact copy of {description}, so the restore takes the model of round {round} ({cause})"
+                    ));
+                }
+                return Ok(Some(model));
+            }
+            Err(error) => _ = cause.get_or_insert(format!("{error:#}")),
+        }
+        let replacement = (index.find_certificate(round)).and_then(|it| it.get_replacement());
+        next_round = replacement.map_or(round.checked_sub(1), |it| it.source_round);
+        next_round = next_round.filter(|&next| next < round);
+    }
+    let cause = cause.unwrap_or_default();
+    let gap = format!(
+        "an intact copy of {description}, or of a model from which that was trained ({cause})"
+    );
+    ensure!(
+        chain.find_task().is_some() || !index.tasks.is_empty(),
+        "it lacks {gap}"
+    );
+    omissions.push(format!("{gap}, so the restore loads none"));
+    Ok(None)
 }
 
 fn read_certified_model(

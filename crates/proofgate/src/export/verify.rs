@@ -17,6 +17,7 @@ use proofgate_proto::read_toml;
 
 use super::{
     layout::*,
+    outdated::{describe_missed_rounds, list_outdated_tasks},
     read::{find_initial_state, read_ordered_model},
 };
 use crate::{output::print_line, sizes_file::format_sizes};
@@ -25,11 +26,11 @@ use crate::{output::print_line, sizes_file::format_sizes};
 #[derive(Clone, Copy, PartialEq)]
 pub enum Scope {
     Whole,
-    /// The statements, the settings and the roster. A restore checks its own models, and other damage must not stop it.
+    /// The statements, the settings and the roster of one task. A restore checks its own models, and other damage must not stop it.
     Restore,
 }
 
-/// Checks the files in `scope` of the export at `path` and of its further tasks, and prints what was verified and what is missing.
+/// Checks the files in `scope` of the export at `path`, and prints what was verified and what is missing.
 pub fn verify_export(
     consortium: &Consortium,
     path: &Path,
@@ -88,15 +89,25 @@ pub fn verify_export(
         ),
     }
     verifier.verify_manifest(ordered.as_ref(), scope)?;
-    let describe = |omission: &String| format!("missing: {}", omission.escape_debug());
-    (verifier.lines).extend(index.get_omissions().iter().map(describe));
+    if scope == Scope::Restore {
+        return Ok(());
+    }
+    let outdated = list_outdated_tasks(path, &chain, &index.tasks);
+    let derived = (outdated.iter().map(ToString::to_string))
+        .chain(describe_missed_rounds(
+            &chain,
+            consortium.get_task_id(),
+            index.certificates.len(),
+        ))
+        .filter(|it| !index.get_omissions().contains(it));
+    let omissions = index.get_omissions().iter().cloned().chain(derived);
+    (verifier.lines).extend(omissions.map(|it| format!("missing: {}", it.escape_debug())));
     let missing = chain.describe_missing_tasks(&index.tasks);
     (verifier.lines).extend(missing.map(|missing| format!("not included: {missing}")));
     let prefix = chain
         .find_task()
         .map_or(String::new(), |it| format!("task {}: ", it.name));
-    (verifier.lines.iter().filter(|_| scope == Scope::Whole))
-        .try_for_each(|line| print_line(format_args!("{prefix}{line}")))?;
+    (verifier.lines.iter()).try_for_each(|line| print_line(format_args!("{prefix}{line}")))?;
     index.tasks.iter().try_for_each(|task| {
         let path = find_task_export(path, &index, task)?;
         verify_export(&consortium.to_task(task.id), &path, scope, allows_unsigned)
@@ -104,7 +115,7 @@ pub fn verify_export(
     })
 }
 
-/// Checks that the files which a restore reads are as an admin of `ordered` has exported them. That needs no
+/// Checks that the files which the restore of one task reads are as an admin of `ordered` has exported them. That needs no
 /// `consortium.toml` of the exported cluster, since the exporter has verified them.
 pub fn verify_exporter(path: &Path, ordered: &OrderedState) -> anyhow::Result<()> {
     let directory = ExportDirectory(path);
@@ -112,15 +123,15 @@ pub fn verify_exporter(path: &Path, ordered: &OrderedState) -> anyhow::Result<()
     let signed = (index.manifest.as_ref().filter(|it| is_signed(it, ordered, OperatorRole::Admin))).context(
         "no admin of this cluster has signed it; verify it with --old-consortium FILE, the consortium.toml of the exported cluster",
     )?;
-    check_manifest(directory, &index, signed, Scope::Restore)?;
-    index.tasks.iter().try_for_each(|task| {
-        verify_exporter(&find_task_export(path, &index, task)?, ordered)
-            .with_context(|| format!("in the task {}", task.name))
-    })
+    check_manifest(directory, &index, signed, Scope::Restore)
 }
 
 /// Returns the directory of `task` in the export at `path`. Fails if that is behind the `index` of `path`.
-fn find_task_export(path: &Path, index: &Index, task: &NamedTask) -> anyhow::Result<PathBuf> {
+pub(super) fn find_task_export(
+    path: &Path,
+    index: &Index,
+    task: &NamedTask,
+) -> anyhow::Result<PathBuf> {
     let path = get_task_path(path, task)?;
     let found = ExportDirectory(&path).read_index()?.cluster_id;
     ensure!(

@@ -1,17 +1,15 @@
 //! Finds the files of a model that an order names, and that the cluster lacks.
 
-use std::path::PathBuf;
-
 use proofgate_client::{Error, ModelFiles, create_query_model, get_model_files};
 use proofgate_core::{BlobRef, ModelState, state::Operation};
 use proofgate_model::{Model, OptimizerState};
 
-use crate::export::find_exported_model;
+use crate::export::ExportedModels;
 
 #[derive(Default)]
 pub struct ModelSources {
     pub files: Option<ModelFiles>,
-    pub export: Option<PathBuf>,
+    pub export: Option<ExportedModels>,
 }
 
 /// Returns the files that `operation` loads, if they are those of a task for queries, which anyone can create.
@@ -42,7 +40,8 @@ impl ModelSources {
         };
         match (self.files.as_ref().filter(is_match), &self.export) {
             (Some(files), _) => Ok(files.clone()),
-            (None, Some(path)) => find_exported_model(path, state)
+            (None, Some(export)) => export
+                .find_files(state)
                 .map_err(|error| Error::NotFound(format!("{error:#}"))),
             (None, None) => Err(Error::NotFound(format!(
                 "the cluster does not keep model {}; --export DIRECTORY reads it from an export",

@@ -70,7 +70,7 @@ impl PromoteOptions {
             operations: vec![Operation::Promote(promotion)],
             models: ModelSources {
                 files: None,
-                export: self.export,
+                export: self.export.map(Into::into),
             },
             ..Plan::default()
         })

@@ -168,8 +168,7 @@ impl ApproveOptions {
         operator: &Operator,
         client: &ClientOptions,
     ) -> anyhow::Result<()> {
-        let is_restore = (proposal.operations.iter())
-            .any(|it| matches!(it.split_task().1, Operation::LoadModel { .. }));
+        let is_restore = (proposal.operations.iter()).any(|it| marks_restore(it.split_task().1));
         if let Some(path) = &self.target.export
             && is_restore
             && !self.accept_differences
@@ -178,8 +177,7 @@ impl ApproveOptions {
                 !self.offline,
                 "--offline cannot compare a restore with --export; check its steps, and pass --accept-differences"
             );
-            let differences =
-                restore::list_differences(path, &proposal.operations, operator, client).await?;
+            let differences = restore::list_differences(path, proposal, operator, client).await?;
             ensure!(
                 differences.is_empty(),
                 "nothing is signed, since the proposal differs from {}; have it withdrawn and repeated, or pass --accept-differences:\n- {}",
@@ -219,7 +217,7 @@ impl ApplyOptions {
     /// Checks that `--export` has every model that `proposal` names, or that `--model` is the first of them.
     fn read_models(&self, proposal: &SignedProposal) -> anyhow::Result<ModelSources> {
         if !self.model.has_model() {
-            let export = self.export.clone();
+            let export = self.export.clone().map(Into::into);
             let first = (proposal.operations.iter()).find(|it| it.find_model().is_some());
             let files = first
                 .filter(|_| export.is_none())
@@ -334,7 +332,7 @@ fn list_own_promotions(proposal: &SignedProposal) -> anyhow::Result<Vec<(&str, &
     for (task, operation) in proposal.operations.iter().map(Operation::split_task) {
         let id = task.map_or(proposal.approvals.proposal.cluster_id, |it| Digest(it.id.0));
         match operation {
-            Operation::LoadModel { .. } => restored_tasks.push(id),
+            _ if marks_restore(operation) => restored_tasks.push(id),
             Operation::Promote(promotion) if promotion.source_cluster == id => {
                 promotions.push((task.map_or(DEFAULT_TASK_NAME, |it| &it.name), promotion))
             }
@@ -346,6 +344,14 @@ fn list_own_promotions(proposal: &SignedProposal) -> anyhow::Result<Vec<(&str, &
         }
     }
     Ok(promotions)
+}
+
+/// Returns whether `operation` is one that the restore of a task has. A repeated one loads no model in a finished task.
+fn marks_restore(operation: &Operation) -> bool {
+    matches!(
+        operation,
+        Operation::LoadModel { .. } | Operation::FinishTask
+    )
 }
 
 /// Returns whether `operation` names a model that the cluster cannot have.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt::Display,
     path::{Path, PathBuf},
 };
 
@@ -9,16 +10,20 @@ use anyhow::{Context, ensure};
 use clap::Args;
 use proofgate_client::{Error, Operator};
 use proofgate_core::{
-    BankId, BankSizes, OperatorRole, Principal, PublicKey, Role,
-    state::{Operation, OperatorChain, OrderedState},
+    BankId, BankSizes, BlobRef, DEFAULT_TASK_NAME, Principal, PublicKey, Role, TaskId,
+    state::{AttachmentChange, Operation, OperatorChain, Promotion, SignedProposal},
     text::escape_text,
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::load_consortium;
 
 use super::{
-    Plan, configure::describe_differences, listings::format_unix_time, model_sources::ModelSources,
+    Plan,
+    configure::describe_differences,
+    listings::format_unix_time,
+    model_sources::ModelSources,
     models, read_bank_keys,
+    restored_access::{list_readers, list_revocations},
 };
 use crate::{
     client_options::ClientOptions,
@@ -45,7 +50,7 @@ pub struct RestoreOptions {
     /// Continue from the model after this round, except in the tasks/ of the export [default: the latest certified or ordered one]
     #[arg(long)]
     round: Option<u64>,
-    /// Restore although the export is known to lack rounds or orders, which may include revocations
+    /// Restore although the export is known to lack models, tasks, rounds or orders, which may include revocations
     #[arg(long)]
     accept_gaps: bool,
 }
@@ -71,16 +76,16 @@ impl RestoreOptions {
         client: &ClientOptions,
     ) -> anyhow::Result<(Plan, String)> {
         let ordered = operator.get_ordered_state().await?;
-        let verified = match &self.old_consortium {
-            Some(path) => verify_export(
-                &load_consortium(path)?,
-                &self.export,
-                Scope::Restore,
-                self.allow_unsigned,
-            ),
-            None => verify_exporter(&self.export, &ordered),
+        let old_consortium = self
+            .old_consortium
+            .as_deref()
+            .map(load_consortium)
+            .transpose()?;
+        let verify = |path: &Path| match &old_consortium {
+            Some(old) => verify_export(old, path, Scope::Restore, self.allow_unsigned),
+            None => verify_exporter(path, &ordered),
         };
-        let point = (verified.and_then(|()| read_restore_point(&self.export, self.round)))
+        let point = read_restore_point(&self.export, self.round, &verify)
             .with_context(|| format!("cannot restore from {}", self.export.display()))?;
         self.plan_point(point, operator, client).await
     }
@@ -92,24 +97,28 @@ impl RestoreOptions {
         client: &ClientOptions,
     ) -> anyhow::Result<(Plan, String)> {
         let ordered = operator.get_ordered_state().await?;
+        let mut gaps = Vec::new();
         for point in [&point].into_iter().chain(&point.tasks) {
             let task = point.chain.find_task();
             let subject = task.map_or("the export".into(), |it| format!("the task {}", it.name));
             for omission in &point.omissions {
                 tracing::warn!("{subject} lacks {}", omission.escape_debug());
             }
-            if let Some(gap) = point.list_gaps().next() {
-                ensure!(
-                    self.accept_gaps,
-                    "the export's model or roster may be out of date; salvage further directories, or pass --accept-gaps. It lacks {}{}",
-                    gap.escape_debug(),
-                    task.map_or(String::new(), |_| format!(", in {subject}"))
-                );
-            }
+            let scope = task.map_or(String::new(), |_| format!(", in {subject}"));
+            gaps.extend(
+                point
+                    .list_gaps()
+                    .map(|gap| format!("{}{scope}", gap.escape_debug())),
+            );
         }
+        ensure!(
+            gaps.is_empty() || self.accept_gaps,
+            "the export's model or roster may be out of date; salvage further directories, or pass --accept-gaps. It lacks {}",
+            gaps.join("; and ")
+        );
         let models = ModelSources {
             files: point.files.clone(),
-            export: Some(self.export.clone()),
+            export: Some(self.export.clone().into()),
         };
         let mut operations = Vec::new();
         let (banks, tasks) = if point.chain.find_task().is_some() {
@@ -122,7 +131,17 @@ impl RestoreOptions {
                 std::slice::from_ref(&point),
             )
         } else {
-            let banks = self.select_banks(operator, &mut point)?;
+            let mut banks = self.select_banks(operator, &mut point)?;
+            banks.retain(|(bank, key)| {
+                let is_revoked = ordered.roster.exclusions.revoked_keys.contains(key);
+                if is_revoked {
+                    tracing::warn!(
+                        "the key of bank {bank} is revoked in this cluster, and is left out"
+                    );
+                }
+                !is_revoked
+            });
+            self.check_other_tasks(operator, &point).await?;
             operations = self
                 .plan_task(Some(operator), &point, &banks, &models, client)
                 .await?;
@@ -133,7 +152,7 @@ impl RestoreOptions {
                     banks.len()
                 ))?;
             }
-            operations.splice(1..1, list_revocations(&point, &ordered));
+            operations.splice(1..1, list_revocations(&point, &banks, &ordered));
             operations.extend(list_readers(&point, &ordered));
             (banks, &point.tasks[..])
         };
@@ -178,7 +197,41 @@ impl RestoreOptions {
         Ok((plan, point.description))
     }
 
-    /// Returns the operations that give the task of `operator`, or else a new one, `banks` and the state of `point`.
+    /// Fails unless `--accept-gaps` is given. No order can remove `surplus`, so the result would be that of no export.
+    fn check_surplus(&self, surplus: impl Display) -> anyhow::Result<()> {
+        ensure!(
+            self.accept_gaps,
+            "an earlier restore has run in this cluster, and this export lacks {surplus}. Restore the later export, or found a new cluster; with --accept-gaps, that stays"
+        );
+        tracing::warn!("the export lacks {surplus}, which stays in this cluster");
+        Ok(())
+    }
+
+    /// Checks that `point` has every task that an earlier restore has created.
+    async fn check_other_tasks(
+        &self,
+        operator: &Operator,
+        point: &RestorePoint,
+    ) -> anyhow::Result<()> {
+        let exported = point.tasks.iter().filter_map(|it| it.chain.find_task());
+        let exported = BTreeSet::from_iter(exported.map(|it| &*it.name).chain([DEFAULT_TASK_NAME]));
+        for task in operator.get_session().list_tasks().await? {
+            if !exported.contains(&*task.name) {
+                let ordered = operator
+                    .select_task(&task.name)
+                    .await?
+                    .get_ordered_state()
+                    .await?;
+                if was_restored(&ordered.chain, task.id) {
+                    self.check_surplus(format_args!("the task {}", task.name))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the operations that give the task of `operator`, or else a new one, `banks` and the state of `point`. They
+    /// also undo what the restore of an earlier export has ordered.
     async fn plan_task(
         &self,
         operator: Option<&Operator>,
@@ -187,81 +240,135 @@ impl RestoreOptions {
         models: &ModelSources,
         client: &ClientOptions,
     ) -> anyhow::Result<Vec<Operation>> {
-        let mut chain = OperatorChain::default();
+        let (mut chain, mut restored_promotions) = (OperatorChain::default(), Vec::new());
+        let bank_ids = BTreeSet::from_iter(banks.iter().map(|&(bank, _)| bank));
         if let Some(operator) = operator {
             ensure!(
                 !models::have_rounds_begun(operator).await?,
                 "training has begun in this cluster; `proofgate operator rollback ROUND --export DIRECTORY` restores one of its own rounds"
             );
-            chain = operator.get_ordered_state().await?.chain;
-        }
-        if chain.is_task_finished() {
-            ensure!(
-                point.chain.is_task_finished(),
-                "it is finished in this cluster"
-            );
-            return Ok(Vec::new());
+            let ordered = operator.get_ordered_state().await?;
+            let id = operator.get_session().get_consortium().get_task_id();
+            let surplus = ordered.roster.list_keys().find(|(bank, key)| {
+                !bank_ids.contains(bank) && !point.roster.exclusions.revoked_keys.contains(key)
+            });
+            if let Some((bank, _)) = surplus.filter(|_| was_restored(&ordered.chain, id)) {
+                self.check_surplus(format_args!("the enrolled bank {bank}"))?;
+            }
+            chain = ordered.chain;
+            let promotions = chain.list_promotions().map(|(.., it)| it);
+            restored_promotions
+                .extend(promotions.filter(|it| it.source_cluster != id.to_cluster_id()));
         }
         let mut operations = vec![Operation::Configure(point.settings.clone())];
-        if let Some(BankSizes {
-            mut sizes,
-            class_floor,
-        }) = point.chain.find_sizes()
-        {
-            // An order needs a size for every enrolled bank, so the banks without one are enrolled after it.
-            let mut sized_banks = banks.to_vec();
-            sized_banks.retain(|(bank, _)| sizes.contains_key(bank));
-            sizes.retain(|bank, _| sized_banks.iter().any(|(sized, _)| sized == bank));
-            let own_floor = load_consortium(&client.load_config()?.consortium)?.get_class_floor();
+        let own_floor = load_consortium(&client.load_config()?.consortium)?.get_class_floor();
+        let [sizes, signed_sizes] = [&point.chain, &chain].map(|chain| {
+            let BankSizes {
+                mut sizes,
+                class_floor,
+            } = chain.find_sizes()?;
+            sizes.retain(|bank, _| bank_ids.contains(bank));
             let class_floor = class_floor.max(own_floor);
-            if !sizes.is_empty()
-                && chain
-                    .find_sizes()
-                    .is_none_or(|signed| signed.sizes != sizes)
-            {
-                operations.push(Operation::Enroll(sized_banks));
-                operations.push(Operation::SetSizes(Some(BankSizes { sizes, class_floor })));
-            }
+            (!sizes.is_empty()).then_some(BankSizes { sizes, class_floor })
+        });
+        if sizes != signed_sizes {
+            // An order needs a size for every enrolled bank, so the banks without one are enrolled after it.
+            operations.extend(sizes.iter().map(|it| {
+                let sized = banks.iter().filter(|(bank, _)| it.sizes.contains_key(bank));
+                Operation::Enroll(sized.copied().collect())
+            }));
+            operations.push(Operation::SetSizes(sizes));
         }
         operations.push(Operation::Enroll(banks.to_vec()));
-        let attached = point.chain.derive_attachments();
-        if attached != chain.derive_attachments() && attached != Default::default() {
-            operations.push(Operation::Attach(attached.into()));
+        let (attached, previous) = (point.chain.derive_attachments(), chain.derive_attachments());
+        if attached != previous {
+            let mut change = AttachmentChange::from(attached);
+            (previous.settings.into_keys())
+                .for_each(|name| _ = change.settings.entry(name).or_default());
+            (previous.files.into_keys()).for_each(|name| _ = change.files.entry(name).or_default());
+            operations.push(Operation::Attach(change));
         }
-        let policy = point.chain.list_checkpoint_policies().next();
+        let [policy, previous] =
+            [&point.chain, &chain].map(|it| it.list_checkpoint_policies().next());
+        let policy = policy.or(previous.map(|_| Default::default()));
         operations.extend(policy.map(Operation::SetCheckpoints));
-        if let Some([model, optimizer_state]) = point.files.clone() {
+        if chain.is_task_finished() {
+            let expected =
+                (point.files.as_ref()).map(|it| it.each_ref().map(|bytes| BlobRef::compute(bytes)));
+            ensure!(
+                point.chain.is_task_finished()
+                    && chain.find_initial_model().map(|it| it.list_blobs()) == expected,
+                "it is finished in this cluster, and is running or has another model in the export"
+            );
+        } else if let Some([model, optimizer_state]) = point.files.clone() {
             let (model, optimizer_state) = (
                 Model::decode(model)?,
                 OptimizerState::decode(optimizer_state)?,
             );
             operations.push(Operation::from_model(&model, &optimizer_state)?);
+            operations.extend(point.prior_training.map(Operation::ContinueTraining));
         }
-        operations.extend(point.prior_training.map(Operation::ContinueTraining));
 
-        let mut promotions = Vec::new();
-        for (.., promotion) in point.chain.list_promotions() {
-            // Without it, its tag would name an earlier model than the one that was approved last.
-            match models.find_files(promotion.state) {
-                Ok(_) => promotions.push(Operation::Promote(promotion.clone())),
-                Err(error) => ensure!(
-                    self.accept_gaps,
-                    "cannot {promotion}: {error}. With --accept-gaps, that promotion is left out"
-                ),
-            }
+        match point.list_gaps().next() {
+            _ if !point.chain.is_task_finished() => {}
+            // No later restore could replace the model of a finished task.
+            Some(_) if !chain.is_task_finished() => tracing::warn!(
+                "a finished task has gaps, so it is restored as paused; `proofgate operator task finish` ends it"
+            ),
+            _ => operations.push(Operation::FinishTask),
         }
-        operations.extend(promotions.into_iter().skip(chain.list_promotions().count()));
-        operations.extend((point.chain.is_task_finished()).then_some(Operation::FinishTask));
+        let promotions = self.plan_promotions(point, &restored_promotions, models)?;
+        operations.extend(promotions.into_iter().cloned().map(Operation::Promote));
         Ok(operations)
     }
 
-    /// Adds `--revoke` to the roster of `point`, and returns the banks to enroll.
+    /// Returns the promotions of `point` to order after the `existing` ones of an earlier restore.
+    fn plan_promotions<'a>(
+        &self,
+        point: &'a RestorePoint,
+        existing: &[&Promotion],
+        models: &ModelSources,
+    ) -> anyhow::Result<Vec<&'a Promotion>> {
+        let mut expected = Vec::new();
+        for (.., promotion) in point.chain.list_promotions() {
+            // Without it, its tag would name an earlier model than the one that was approved last.
+            match models.find_files(promotion.state) {
+                Err(error) if !existing.contains(&promotion) => {
+                    ensure!(
+                        self.accept_gaps,
+                        "cannot {promotion}: {error}. With --accept-gaps, that promotion is left out"
+                    );
+                    tracing::warn!("cannot {promotion}, so that is left out: {error}");
+                }
+                _ => expected.push(promotion),
+            }
+        }
+        if let Some(surplus) = existing.iter().find(|it| !expected.contains(it)) {
+            self.check_surplus(format_args!("the order to {surplus}"))?;
+        }
+        Ok(select_promotions(&expected, existing))
+    }
+
+    /// Adds `--revoke` and every other known revocation to the roster of `point`, and returns the banks to enroll.
     fn select_banks(
         &mut self,
         operator: &Operator,
         point: &mut RestorePoint,
     ) -> anyhow::Result<Vec<(BankId, PublicKey)>> {
         let roster = &mut point.roster;
+        for operation in &point.missed_operations {
+            let principal = match *operation {
+                Operation::Revoke(principal) => principal,
+                Operation::RotateKey(bank, _) => bank.into(),
+                _ => continue,
+            };
+            if principal.role != Role::Bank || roster.banks.contains_key(&BankId(principal.id)) {
+                tracing::warn!(
+                    "a later order revokes the exported key of {principal}, which is left out"
+                );
+                self.revoked.push(principal);
+            }
+        }
         for principal in BTreeSet::from_iter(self.revoked.drain(..)) {
             if principal.role == Role::Bank {
                 let enrollment =
@@ -269,6 +376,9 @@ impl RestoreOptions {
                         format!("--revoke: {principal} is not enrolled in the export")
                     })?;
                 roster.exclusions.revoked_keys.insert(enrollment.key);
+                for task in &mut point.tasks {
+                    task.roster.exclusions.revoked_keys.insert(enrollment.key);
+                }
             } else {
                 roster.exclusions.revoked_principals.insert(principal);
             }
@@ -290,11 +400,14 @@ impl RestoreOptions {
 /// Lists where the restore `proposed` differs from that of the export at `path`. A further revocation is no difference.
 pub(super) async fn list_differences(
     path: &Path,
-    proposed: &[Operation],
+    proposal: &SignedProposal,
     operator: &Operator,
     client: &ClientOptions,
 ) -> anyhow::Result<Vec<String>> {
-    let point = read_restore_point(path, None)?;
+    let point = read_restore_point(path, None, &|_| Ok(()))?;
+    // An interrupted restore has applied some steps, which a new plan lacks.
+    let remaining = proposal.list_remaining(&operator.get_ordered_state().await?.chain);
+    let proposed = &proposal.operations[..];
     let revoked = proposed.iter().flat_map(|operation| match operation {
         Operation::Revoke(principal) if principal.role != Role::Bank => vec![*principal],
         Operation::RevokeKeys(keys) => (point.roster.list_keys())
@@ -324,51 +437,39 @@ pub(super) async fn list_differences(
             |it: &Operation| format!("only {owner}: {:.160}", escape_text(&it.to_string()));
         Vec::from_iter(steps.iter().filter(is_absent).map(describe))
     };
-    let mut differences = list_absent(proposed, &own, "the proposal");
+    let mut differences = list_absent(remaining, &own, "the proposal");
     differences.extend(list_absent(&own, proposed, "the export"));
     let [first, second] = [proposed, &own].map(|steps| steps.iter().map(|it| it.split_task().1));
-    if differences.is_empty() && first.ne(second) {
+    if differences.is_empty() && remaining.len() == proposed.len() && first.ne(second) {
         differences.push("the order or the number of the steps".into());
     }
     Ok(differences)
 }
 
-/// Repeats the revocations of `point`, since their certificates stay valid under the same authority. Only a
-/// committee admits a coordinator, and the founders have chosen the ids that the new cluster has pinned.
-fn list_revocations(point: &RestorePoint, ordered: &OrderedState) -> Vec<Operation> {
-    let (old, new) = (&point.roster.exclusions, &ordered.roster.exclusions);
-    let keys = &old.revoked_keys - &new.revoked_keys;
-    let principals = (old.revoked_principals.difference(&new.revoked_principals)).filter(|&&it| {
-        let is_pinned = (ordered.chain.get_key(it).or(ordered.registry.get_key(it))).is_some();
-        if is_pinned {
-            tracing::warn!(
-                "{it} is revoked in the export, and pinned in this cluster; revoke it unless it has a new key"
-            );
-        }
-        !is_pinned && it.role != Role::Coordinator
-    });
-    let keys = (!keys.is_empty()).then_some(Operation::RevokeKeys(keys));
-    (keys.into_iter())
-        .chain(principals.copied().map(Operation::Revoke))
-        .collect()
+/// Returns whether a restore has ordered a part of `chain`, which is that of the task `id`.
+fn was_restored(chain: &OperatorChain, id: TaskId) -> bool {
+    (chain.get_orders().iter()).any(|order| match &order.statement.operation {
+        Operation::Promote(promotion) => promotion.source_cluster != id.to_cluster_id(),
+        operation => matches!(operation, Operation::ContinueTraining(_)),
+    })
 }
 
-/// Pins the readers and the auditors of `point` again, as far as their sites exist. The founders choose who may give orders.
-fn list_readers(point: &RestorePoint, ordered: &OrderedState) -> Vec<Operation> {
-    let is_pinned = |operator, key| {
-        (ordered.chain.list_operators()).any(|pinned| pinned.0 == operator || pinned.1 == key)
-    };
-    let has_site = |site| ordered.registry.list_nodes().any(|(_, it)| it.site == site);
-    let orders = point.chain.get_orders().iter();
-    let latest = BTreeMap::from_iter(orders.filter_map(|it| match &it.statement.operation {
-        Operation::SetOperator(operator, grant) => Some((operator.id, (*operator, grant))),
-        _ => None,
-    }));
-    Vec::from_iter(latest.into_values().filter_map(|(operator, grant)| {
-        let is_restored = grant.role <= OperatorRole::Auditor
-            && grant.site.is_none_or(has_site)
-            && !point.roster.is_revoked(operator.get_principal())
-            && !is_pinned(operator.get_principal(), operator.key);
-        is_restored.then(|| Operation::SetOperator(operator, grant.clone()))
-    }))
+/// Returns the promotions after which each tag names the same model as in `expected`, and every model of
+/// `expected` is kept. An earlier restore has ordered `existing`. Each list is oldest first.
+fn select_promotions<'a>(
+    expected: &[&'a Promotion],
+    existing: &[&Promotion],
+) -> Vec<&'a Promotion> {
+    let mut remaining = Vec::from_iter(expected.iter().copied().map(Some));
+    for promotion in existing {
+        if let Some(found) = remaining.iter_mut().find(|it| **it == Some(promotion)) {
+            *found = None;
+        }
+    }
+    let mut selected = Vec::from_iter(remaining.into_iter().flatten());
+    let latest = BTreeMap::from_iter(existing.iter().chain(&selected).map(|&it| (&it.tag, it)));
+    let mut outdated = BTreeMap::from_iter(expected.iter().map(|&it| (&it.tag, it)));
+    outdated.retain(|tag, promotion| latest.get(tag) != Some(promotion));
+    selected.extend(outdated.into_values());
+    selected
 }

@@ -25,7 +25,7 @@ const RPCS_BY_ROLE: [(OperatorRole, &str); 4] = [
     (OperatorRole::Reader, "GetPromotion ReadBlob"),
     (
         OperatorRole::Auditor,
-        "GetRound AwaitCertificate ListCertificates GetAnnouncement ListOrders ReadProof GetChainHead ListRevokedCoordinators GetStatus GetRoundDetail ListBankOutcomes GetAdministration GetRetained ListIdentities",
+        "GetRound AwaitCertificate ListCertificates GetAnnouncement ListOrders ReadProof GetChainHead ListRevokedCoordinators GetStatus GetRoundDetail ListBankOutcomes GetAdministration GetRetained ReportArchived ListIdentities",
     ),
     (
         OperatorRole::Operator,

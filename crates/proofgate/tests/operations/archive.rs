@@ -39,7 +39,7 @@ async fn start_cluster() -> (TestCluster, Shell) {
 }
 
 pub struct Follower {
-    process: Child,
+    pub process: Child,
     port: PortReservation,
 }
 

@@ -14,6 +14,9 @@ use crate::support::{
 };
 
 const EXPORT: &str = "proofgate operator export --output export";
+/// Only an export over rounds that have expired since the previous one may fail. It has written all the rest.
+pub const EXPORT_OVER_GAP: &str = r#"proofgate operator export --output export 2> errors ||
+    { cat errors >&2; grep -q '^- ' errors; test -z "$(grep '^- ' errors | grep -v 'the audit bundles of .* for good')"; }"#;
 pub const VERIFY: &str = "proofgate audit verify-export export --consortium ../consortium.toml";
 
 async fn start_four_coordinators(ingest_nodes: u32, settings: RoundSettings) -> TestCluster {
@@ -374,7 +377,7 @@ async fn the_last_export_of_a_random_history_verifies_and_restores() {
         interrupted.wait().unwrap();
         shell.run_script(VERIFY);
         if rng.random_bool(0.5) {
-            shell.run_script(&format!("{EXPORT}; {VERIFY}"));
+            shell.run_script(&format!("{EXPORT_OVER_GAP}; {VERIFY}"));
         }
         if action == 3 {
             cluster.start_node(node).unwrap();
@@ -384,7 +387,9 @@ async fn the_last_export_of_a_random_history_verifies_and_restores() {
     // The export fails if it lacks anything that every setting since has retained.
     println!(
         "{}",
-        shell.run_script(&format!("{EXPORT}; {VERIFY}; proofgate operator log"))
+        shell.run_script(&format!(
+            "{EXPORT_OVER_GAP}; {VERIFY}; proofgate operator log"
+        ))
     );
     let (state, _) = session.get_model_state(None).await.unwrap();
     cluster.kill_nodes();
@@ -432,7 +437,7 @@ async fn an_export_drops_an_initial_model_that_was_replaced_before_round_1() {
         !retained.unwrap().is_stored(initial)
     })
     .await;
-    shell.run_script(&format!("{EXPORT}; {VERIFY}"));
+    shell.run_script(&format!("{EXPORT_OVER_GAP}; {VERIFY}"));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -473,10 +478,7 @@ async fn an_export_names_the_rounds_that_have_expired_since_the_previous_one() {
         cluster.run_round(&banks[..2]).await;
     }
     let hole = "the audit bundles of rounds 2 to 3";
-    assert_contains(
-        &shell.run_script(&export),
-        &format!("lacks {hole} for good"),
-    );
+    shell.expect_error(EXPORT, &format!("{hole} for good"));
     assert!(!shell.run_script(&export).contains("lacks"));
     assert_contains(
         &shell.run_script(VERIFY),

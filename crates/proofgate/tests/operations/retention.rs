@@ -6,6 +6,7 @@ use proofgate_core::RoundSettings;
 use proofgate_model::Model;
 use proofgate_sim::workload::Topology;
 
+use crate::export::{EXPORT_OVER_GAP, VERIFY};
 use crate::support::{
     DIMENSION, assert_contains,
     cluster::{TestCluster, create_settings},
@@ -105,7 +106,7 @@ async fn an_export_has_the_model_of_every_retained_replacement() {
     for _ in 0..4 {
         cluster.run_round(&banks[..2]).await;
     }
-    shell.run_script(export);
+    shell.run_script(&format!("{EXPORT_OVER_GAP}; {VERIFY}"));
     cluster.run_operator("rollback 2 --export export");
     shell.run_script("proofgate model get --output model; cmp model export/models/2.safetensors");
 }

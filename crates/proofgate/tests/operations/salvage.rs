@@ -284,3 +284,30 @@ async fn a_damaged_export_is_not_overwritten() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn logs_with_different_damage_give_every_audit_bundle() {
+    let cluster = TestCluster::start_minimal(create_retaining_settings(12)).await;
+    let shell = &cluster.operator_shell;
+    publish_rounds(&cluster, 3).await;
+    let retained = cluster
+        .operator
+        .read_retained(Vec::new(), &[])
+        .await
+        .unwrap();
+    cluster.kill_nodes();
+    for (name, certificate) in ["first", "second"].into_iter().zip(&retained.certificates) {
+        shell.run_script(&format!("cp -r ../nodes/coordinator-1/data {name}"));
+        let path = shell.directory.join(name).join("raft/log");
+        let mut log = fs::read(&path).unwrap();
+        let signature = certificate.signatures.values().next().unwrap().to_bytes();
+        for record in list_records(&log) {
+            if log[record.clone()].windows(64).any(|it| it == signature) {
+                log[record].fill(0);
+            }
+        }
+        fs::write(path, log).unwrap();
+    }
+    shell.expect_error(&format!("{SALVAGE} first second"), "the damaged part");
+    assert_contains(&shell.run_script(VERIFY), "the audits of 3 of the 3");
+}

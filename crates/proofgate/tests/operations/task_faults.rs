@@ -28,7 +28,7 @@ use crate::{
 const SHARED_RPCS: &[&str] = &["GetRenewals", "ListIdentities", "Upload"];
 
 /// Creates the task `name` with banks 1, 2 and 4, whose rounds end only once all three are accepted.
-async fn create_task(cluster: &TestCluster, name: &str) -> Vec<Bank> {
+pub async fn create_task(cluster: &TestCluster, name: &str) -> Vec<Bank> {
     let settings = RoundSettings {
         early_close: true,
         retain_proofs: true,
@@ -39,14 +39,14 @@ async fn create_task(cluster: &TestCluster, name: &str) -> Vec<Bank> {
     open_members(cluster, name).await
 }
 
-async fn open_members(cluster: &TestCluster, name: &str) -> Vec<Bank> {
+pub async fn open_members(cluster: &TestCluster, name: &str) -> Vec<Bank> {
     let mut banks = cluster.open_banks();
     banks.retain(|bank| [1, 2, 4].contains(&bank.get_id().0));
     select_task(&banks, name).await
 }
 
 /// Submits for the `remaining` banks of a task that [`create_task`] has created, and awaits the end of the round.
-async fn complete_round(remaining: &[Bank]) -> EndedRound {
+pub async fn complete_round(remaining: &[Bank]) -> EndedRound {
     let mut rounds = Vec::new();
     for bank in remaining {
         rounds.push(submit_update(bank).await.unwrap());

@@ -35,7 +35,7 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::ListRenewedClients, rpc::GetRestartOrder, rpc::GetRestart,
     proofgate_proto::renewal::GetRenewals, proofgate_proto::renewal::PublishRenewals, proofgate_proto::renewal::ListIdentities,
     bank::GetPromotion, operator::AddProposal, operator::ListProposals,
-    operator::GetRetained, operator::ReadState, operator::ReadTranscript, operator::LimitSeals, operator::SignReceipts,
+    operator::GetRetained, operator::ReportArchived, operator::ReadState, operator::ReadTranscript, operator::LimitSeals, operator::SignReceipts,
     operator::SignAnnouncement, operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
     rpc::RewriteOrderRecord,
     rpc::AttestSuccessor, rpc::VoteForSuccessor, rpc::AwaitSealSignature, rpc::AwaitCertificateSignature, rpc::HasSignedModel,

@@ -85,7 +85,8 @@ impl Browser {
 
     /// Returns the value of a JavaScript `expression`, or `null` if it throws.
     pub async fn evaluate_script(&mut self, expression: &str) -> Value {
-        let parameters = json!({"expression": expression, "returnByValue": true, "awaitPromise": true});
+        let parameters =
+            json!({"expression": expression, "returnByValue": true, "awaitPromise": true});
         self.call_method("Runtime.evaluate", parameters).await["result"]["value"].take()
     }
 

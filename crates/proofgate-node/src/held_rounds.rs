@@ -1,0 +1,141 @@
+//! The rounds that this coordinator keeps for the followers of archives, and its files of them.
+//!
+//! The file of a round is not synced, since it is written while banks download the round's result.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    io::{self, ErrorKind},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use parking_lot::{Mutex, RwLock};
+use proofgate_core::{
+    BlobRef, TaskId, encoding,
+    retention::Retentions,
+    state::{Followers, HeldRound, HeldRounds, limit_held_rounds},
+};
+
+use crate::files::{list_file_names, prepare_directory, write_durably};
+
+const DIRECTORY_NAME: &str = "held-rounds";
+const FOLLOWERS_FILE_NAME: &str = "followers";
+const FORMAT_VERSION: u8 = 1;
+/// Held rounds leave this much of the disk free, or the space of [`RESERVED_ROUND_COUNT`] rounds if that is more.
+const MIN_RESERVED_BYTES: u64 = 1 << 30;
+const RESERVED_ROUND_COUNT: u64 = 4;
+
+/// The held rounds of all tasks. It is empty on any node but a coordinator.
+#[derive(Default)]
+pub(crate) struct HeldRoundStore {
+    directory: PathBuf,
+    pub followers: Mutex<Followers>,
+    /// It has no task without a held round.
+    tasks: RwLock<BTreeMap<TaskId, Arc<HeldRounds>>>,
+}
+
+impl HeldRoundStore {
+    /// Reads the files in `data_directory`, and skips any that is damaged. It precedes every deletion of proofs.
+    pub fn open(data_directory: &Path) -> Self {
+        let directory = data_directory.join(DIRECTORY_NAME);
+        let read_round = |name: &str| {
+            let task = name.split_once('-')?.0.parse().ok()?;
+            let round: HeldRound = read_file(&directory.join(name))?;
+            Some((task, round.announcement.statement.round, round))
+        };
+        let mut tasks = BTreeMap::<_, Arc<HeldRounds>>::new();
+        for name in list_file_names(&directory).unwrap_or_default() {
+            match read_round(&name) {
+                Some((task, number, round)) => {
+                    _ = Arc::make_mut(tasks.entry(task).or_default()).insert(number, round.into())
+                }
+                None if name != FOLLOWERS_FILE_NAME => _ = fs::remove_file(directory.join(name)),
+                None => {}
+            }
+        }
+        let followers = read_file(&directory.join(FOLLOWERS_FILE_NAME)).unwrap_or_default();
+        Self {
+            directory,
+            followers: Mutex::new(followers),
+            tasks: RwLock::new(tasks),
+        }
+    }
+
+    pub fn get_rounds(&self, task: TaskId) -> Arc<HeldRounds> {
+        self.tasks.read().get(&task).cloned().unwrap_or_default()
+    }
+
+    pub fn list_blobs(&self, task: TaskId) -> Vec<BlobRef> {
+        let rounds = self.get_rounds(task);
+        rounds.values().flat_map(|it| &it.blobs).copied().collect()
+    }
+
+    pub fn has_blob(&self, task: TaskId, blob: BlobRef) -> bool {
+        (self.get_rounds(task).values()).any(|round| round.blobs.contains(&blob))
+    }
+
+    /// Adds the held rounds to those whose proofs `retentions` keep.
+    pub fn extend_retentions(&self, mut retentions: Retentions) -> Retentions {
+        for (&task, retention) in &mut retentions {
+            let rounds = self.get_rounds(task);
+            let with_proofs = rounds.iter().filter(|(_, round)| round.has_proofs);
+            (retention.proof_rounds).extend(with_proofs.map(|(number, _)| number));
+        }
+        retentions
+    }
+
+    pub fn save_followers(&self) -> io::Result<()> {
+        if !self.directory.exists() {
+            prepare_directory(&self.directory)?;
+        }
+        let bytes = encoding::encode_versioned(FORMAT_VERSION, &*self.followers.lock());
+        write_durably(&self.directory.join(FOLLOWERS_FILE_NAME), &[&bytes])
+    }
+
+    /// Holds the latest of `rounds` for which `free_bytes` suffice, instead of the earlier selection of `task`. Returns the
+    /// latest one that does not fit. All tasks together take no more space than stays free, so at most half of it.
+    pub fn replace_rounds(
+        &self,
+        task: TaskId,
+        mut rounds: HeldRounds,
+        free_bytes: u64,
+    ) -> Option<u64> {
+        let largest = rounds.values().map(|it| it.byte_count).max().unwrap_or(0);
+        let reserved_bytes = MIN_RESERVED_BYTES.max(largest.saturating_mul(RESERVED_ROUND_COUNT));
+        let mut tasks = self.tasks.write();
+        tasks.remove(&task);
+        let max_bytes = free_bytes.saturating_sub(reserved_bytes) / (tasks.len() as u64 + 1);
+        let dropped = limit_held_rounds(&mut rounds, max_bytes);
+        tasks.extend((!rounds.is_empty()).then(|| (task, Arc::new(rounds))));
+        dropped
+    }
+
+    /// Makes the files of `task`, which are those of `previous`, those of its held rounds.
+    pub fn save_rounds(&self, task: TaskId, previous: &HeldRounds) -> io::Result<()> {
+        let rounds = self.get_rounds(task);
+        let get_path = |number| self.directory.join(format!("{task}-{number}"));
+        for number in previous.keys().filter(|it| !rounds.contains_key(it)) {
+            match fs::remove_file(get_path(number)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        for (number, round) in rounds.iter() {
+            if previous
+                .get(number)
+                .is_none_or(|it| !Arc::ptr_eq(it, round))
+            {
+                fs::write(
+                    get_path(number),
+                    encoding::encode_versioned(FORMAT_VERSION, round),
+                )?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn read_file<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
+    encoding::decode_versioned(FORMAT_VERSION, &fs::read(path).ok()?).ok()
+}

@@ -1,0 +1,189 @@
+//! What the coordinators keep for the follower of an archive, and what it outlasts.
+
+use std::{fs, time::Duration};
+
+use proofgate_core::{Role, RoundSettings};
+use proofgate_sim::cluster::PortReservation;
+
+use crate::{
+    archive::{Follower, UPDATE},
+    support::{
+        DIMENSION, TIMEOUT, assert_contains,
+        cluster::{TestCluster, create_settings},
+        wait_until, write_model,
+    },
+    task_faults::{complete_round, create_task},
+};
+
+const VERIFY: &str = "proofgate audit verify-archive archive --consortium ../consortium.toml";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rounds_of_a_new_task_wait_for_a_follower_while_the_disks_have_room() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let shell = &cluster.operator_shell.with_variable("ARCHIVE", "archive");
+    let list_paths = |name: &str| {
+        let nodes = cluster.list_nodes(Role::Coordinator).into_iter();
+        Vec::from_iter(nodes.map(|it| {
+            cluster
+                .get_directory()
+                .get_node(it)
+                .get_data_path()
+                .join(name)
+        }))
+    };
+    let count_held_rounds = || {
+        let entries = list_paths("held-rounds")
+            .into_iter()
+            .flat_map(fs::read_dir)
+            .flatten();
+        entries
+            .filter(|it| it.as_ref().unwrap().file_name() != "followers")
+            .count()
+    };
+    let mut follower = Follower::start(shell);
+    wait_until("every coordinator knows the follower", async || {
+        list_paths("held-rounds/followers")
+            .iter()
+            .all(|it| it.exists())
+    })
+    .await;
+    follower.process.kill().await.unwrap();
+
+    let wire = create_task(&cluster, "wire").await;
+    shell.write_file("brief.toml", "retained_rounds = 1");
+    cluster.run_operator("configure brief.toml --task wire");
+    cluster.run_operator("resume --task wire");
+    for _ in 0..4 {
+        complete_round(&wire).await;
+    }
+    cluster.kill_nodes();
+    cluster.start().await.unwrap();
+    for _ in 0..4 {
+        complete_round(&wire).await;
+    }
+    let mut follower = Follower::start(shell);
+    follower.wait_for_metric("round{task=\"wire\"}", 8).await;
+    assert_contains(
+        &shell.run_script(VERIFY),
+        "the models of 8 published rounds",
+    );
+    wait_until("the archived rounds are released", async || {
+        count_held_rounds() == 0
+    })
+    .await;
+
+    follower.process.kill().await.unwrap();
+    fs::write(
+        cluster.get_directory().get_path().join("held_rounds_space"),
+        "fail",
+    )
+    .unwrap();
+    for _ in 0..3 {
+        complete_round(&wire).await;
+    }
+    assert_eq!(count_held_rounds(), 0);
+    for command in [UPDATE, VERIFY] {
+        shell.expect_error(command, "--since wire=11 accepts that");
+        shell.run_script(&format!("{command} --since wire=11"));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follower_outlasts_a_store_that_is_down_at_its_start() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let port = PortReservation::reserve_any().unwrap();
+    let shell = (cluster.operator_shell)
+        .with_variable("ARCHIVE", "s3://rounds")
+        .with_variable("AWS_ACCESS_KEY_ID", "archivist")
+        .with_variable("AWS_SECRET_ACCESS_KEY", "secret")
+        .with_variable("AWS_ALLOW_HTTP", "true")
+        .with_variable(
+            "AWS_ENDPOINT",
+            format!("http://127.0.0.1:{}", port.get_port()),
+        )
+        .with_variable("NO_PROXY", "127.0.0.1");
+    shell.write_file("follower.log", "");
+    let mut follower = Follower::start(&shell);
+    wait_until("the second attempt", async || {
+        assert!(follower.process.try_wait().unwrap().is_none());
+        shell
+            .read_text("follower.log")
+            .matches("cannot list")
+            .count()
+            >= 2
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn object_that_the_store_refuses_is_a_gap_and_stops_no_other() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let shell = &cluster.operator_shell.with_variable("ARCHIVE", "archive");
+    let wire = create_task(&cluster, "wire").await;
+    let task = wire[0].get_session().get_task().unwrap().id;
+    shell.run_script(&format!(
+        "{UPDATE}; ln -s absent/directory archive/{task}/proofs"
+    ));
+    cluster.run_operator("resume --rounds 1 --task wire");
+    complete_round(&wire).await;
+    shell.expect_error(UPDATE, "proofs/0000000001");
+    shell.run_script(&format!(
+        "ls archive/{task}/certificates/*; rm archive/{task}/proofs; {UPDATE}; {VERIFY}"
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn audit_passes_100_rounds_after_a_replacement_in_a_paused_cluster() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let shell = &cluster.operator_shell.with_variable("ARCHIVE", "archive");
+    cluster.run_round(&cluster.open_banks()).await;
+    write_model(&shell.directory.join("new.safetensors"), &[1.0; DIMENSION]);
+    cluster.run_operator("load-model new.safetensors");
+    cluster.configure_rounds(&RoundSettings {
+        duration: Duration::from_millis(100),
+        ..create_settings()
+    });
+    cluster.run_operator("resume --rounds 100");
+    let end = (cluster.operator.get_session()).await_certificate(102, None, None);
+    tokio::time::timeout(3 * TIMEOUT, end)
+        .await
+        .unwrap()
+        .unwrap();
+    shell.run_script(
+        "proofgate audit fetch --round 102 --output bundle
+        proofgate audit verify bundle --consortium ../consortium.toml",
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn order_is_archived_while_an_update_waits_for_a_download() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let shell = &cluster.operator_shell.with_variable("ARCHIVE", "archive");
+    let order_count = cluster
+        .operator
+        .get_ordered_state()
+        .await
+        .unwrap()
+        .chain
+        .get_orders()
+        .len();
+    let failpoint = cluster.get_directory().get_path().join("blob_read");
+    fs::write(&failpoint, "fail").unwrap();
+    let _follower = Follower::start(shell);
+    wait_until("the download", async || {
+        failpoint.with_extension("fired").exists()
+    })
+    .await;
+    cluster.run_operator("revoke bank-3");
+    let script = format!("ls archive/*/orders/{order_count:010}-*");
+    wait_until("the order", async || {
+        shell
+            .build_command(&script)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    })
+    .await;
+    shell.run_script("! ls archive/*/blobs/*");
+}

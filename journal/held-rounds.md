@@ -1,0 +1,32 @@
+# Rounds that wait for a follower
+
+## The problem
+
+Retention counts rounds. At the default of 12, a task with `early_close` and rounds of 0.13 s keeps a round for 1.6 s, and a follower looks for new tasks every 5 s: it lost 48 of 60 rounds without any fault.
+With rounds of ten minutes, an outage of the follower or its store for two hours lost rounds in the same way.
+
+## Options
+
+They were compared on paper, and only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Wake the follower on a new task, and copy the newest rounds first | It narrows the race. One slow write still loses rounds, and so does every outage |
+| Keep each round for a minimum time | Round time is no wall-clock time, so the rule cannot be replicated. Locally it costs every cluster disk space, with or without an archive, and any fixed time is too short for some outage |
+| A buffer on the follower's disk | It covers an outage of the store, but not one of the follower |
+| The follower's progress as a command in the log | An auditor's key would write to the log, the replicated state would grow with an outage, and no coordinator could give up for lack of space |
+| **Each coordinator holds what a follower has yet to copy** | Chosen. Nothing is replicated, so logs, snapshots and evictions do not change |
+
+## How it works
+
+A follower reports to every coordinator after each update, and once a minute: the round up to which it has archived, and the earlier rounds whose copy has failed for a cause that may end. A round whose data no node has is not among them, or
+it would be held for good. The report of the default task says whether the follower takes all tasks, which covers a task before the follower has found it.
+
+A coordinator selects the held rounds whenever one ends, which is at least a round before it expires. It keeps the announcement and the hashes in a small file, and exempts the blobs and its own proofs from deletion. Ingest nodes hold nothing, since every coordinator
+has every retained proof. The files are read before anything is deleted at a start.
+
+## Limits
+
+Held rounds may take as much space as stays free, so half of what was free. That needs no setting, and yields as the disk fills with anything else. A threshold in percent of the disk would hold nothing on a large, mostly full shared disk.
+
+The file of a round is not synced, since it is written while banks download the result. A power loss of all coordinators can therefore release the rounds of the last half minute, if they have expired by then.
