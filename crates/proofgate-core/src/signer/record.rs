@@ -31,6 +31,9 @@ pub struct Record {
     /// The signer has sealed neither this round nor a later one. The node sets it when it stores the record.
     /// It is 0 if that is unknown, as in a record of release 0.3.
     pub first_unsealed_round: u64,
+    /// In the default task's record, the number of further tasks that have had a record here. The node sets it.
+    /// It is 0 in a record of release 0.5.
+    pub task_count: u32,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,7 +112,8 @@ impl Record {
     /// or by their own signatures.
     pub fn encode(&self) -> Vec<u8> {
         let versioned = encoding::encode_versioned(FORMAT_VERSION, &self.signed_state);
-        let mut payload = encoding::encode(&(versioned, self.signed_state.abort_decision));
+        let abort_decision = self.signed_state.abort_decision;
+        let mut payload = encoding::encode(&(versioned, abort_decision, self.task_count));
         assert!(payload.len() <= PROMISE_BYTES);
         payload.resize(PROMISE_BYTES, 0);
         payload.extend(self.first_unsealed_round.to_le_bytes());
@@ -139,7 +143,7 @@ impl Record {
         if checksum != Digest::compute(payload).0 {
             return Err(RecordError::Checksum);
         }
-        let (versioned, abort_decision) =
+        let (versioned, abort_decision, task_count) =
             postcard::from_bytes(payload).map_err(DecodeError::from)?;
         let signed_state = SignedState {
             abort_decision,
@@ -161,6 +165,7 @@ impl Record {
             signed_state,
             predecessor,
             committee_change,
+            task_count,
             first_unsealed_round: u64::from_le_bytes(*payload.last_chunk().expect("a sector")),
         })
     }

@@ -49,7 +49,7 @@ impl OrderedState {
         orders: &[Arc<Signed<Order>>],
         mut visit: impl FnMut(&Self),
     ) -> Result<Self, Violation> {
-        let mut ids = BTreeSet::new();
+        let (mut ids, mut finished_tasks) = (BTreeSet::new(), BTreeSet::new());
         let mut ordered_state = Self {
             chain: OperatorChain::new(consortium),
             roster: Roster::default(),
@@ -76,6 +76,13 @@ impl OrderedState {
                 || is_upgrade == ordered_state.chain.get_charter().is_some()
             {
                 return Err(Violation::WrongContext { signer, domain });
+            }
+            // A snapshot reaches no check of the state machine, and one operator may resume.
+            if let (Some(task), operation) = signed_operation.split_task() {
+                if operation.continues_task() && finished_tasks.contains(&task.id) {
+                    return Err(Violation::WrongContext { signer, domain });
+                }
+                finished_tasks.extend((*operation == Operation::FinishTask).then_some(task.id));
             }
             let authorized = ordered_state.get_authority().check_order(order);
             authorized.map_err(|cause| Violation::Unauthorized(signer, cause))?;

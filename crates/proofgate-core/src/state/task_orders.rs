@@ -89,6 +89,14 @@ impl Operation {
         }
     }
 
+    /// Returns whether this would open a round or change the model, which no order may do in a finished task.
+    pub(super) fn continues_task(&self) -> bool {
+        matches!(
+            self,
+            Self::Resume { .. } | Self::ReplaceModel(_) | Self::LoadModel { .. }
+        )
+    }
+
     /// Returns this operation for `task`, where `None` is the default task. One that concerns the whole cluster stays as it is.
     pub fn to_task(self, task: Option<&NamedTask>) -> Self {
         match task.filter(|_| self.is_for_one_task()) {

@@ -165,9 +165,7 @@ impl ClusterState {
             .filter(|state| state.get_task_name() == task.name)
             .ok_or_else(|| OperationError::UnknownTask(task.name.clone()))?;
         match operation {
-            Operation::Resume { .. } | Operation::ReplaceModel(_) | Operation::LoadModel { .. }
-                if state.operator_chain.is_task_finished() =>
-            {
+            _ if operation.continues_task() && state.operator_chain.is_task_finished() => {
                 return Err(OperationError::TaskFinished(task.name.clone()));
             }
             Operation::Enroll(banks) => {

@@ -102,3 +102,29 @@ fn signer_of_a_task_signs_no_round_without_an_order_of_the_default_record() {
     stale.apply(confirmed.log.last().unwrap().clone());
     assert!(is_signed(&inherited, &stale) && !is_signed(&applied, &stale));
 }
+
+/// A lying leader delivers the order in a snapshot, where no check of the log refuses it.
+#[test]
+fn no_replay_takes_an_order_that_resumes_a_finished_task() {
+    let consortium = create_consortium(3);
+    let is_replayed = |first: Operation, view: fn(&Consortium, TaskId) -> Consortium| {
+        let (mut cluster, task) = configure_task();
+        cluster.operate(first.to_task(Some(&task))).unwrap();
+        let resume = Operation::Resume { round_limit: None }.to_task(Some(&task));
+        let mut orders = cluster.state.operator_chain.get_orders().to_vec();
+        orders.push(sign_as(OPERATOR, create_order(&cluster.state, 9_999, resume)).into());
+        OrderedState::replay(
+            &view(&consortium, task.id),
+            &cluster.state.committees,
+            &orders,
+        )
+        .is_ok()
+    };
+    for view in [
+        |cluster: &Consortium, _| cluster.clone(),
+        Consortium::to_task,
+    ] {
+        assert!(is_replayed(Operation::Pause, view));
+        assert!(!is_replayed(Operation::FinishTask, view));
+    }
+}

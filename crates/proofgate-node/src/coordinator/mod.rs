@@ -46,6 +46,7 @@ mod status;
 mod step_record;
 mod suspended_reads;
 mod task;
+mod task_records;
 mod task_signers;
 mod task_supervisor;
 

@@ -19,6 +19,7 @@ use crate::{
 };
 
 pub(super) const ORDER_FILE_NAME: &str = "order-record";
+pub(super) const RECORD_FILE_NAME: &str = "signer-record";
 const FORMAT_VERSION: u8 = 1;
 /// More than an order that removes a coordinator adds to the record, with its approvals.
 const ORDER_RESERVE_BYTES: usize = 64 << 10;

@@ -22,8 +22,8 @@ use tracing::{instrument::WithSubscriber, subscriber::NoSubscriber};
 use super::{
     eviction::{SUSPENSION_FILE_NAME, decode_suspended_state},
     model_parts::TrainedFile,
+    order_file::RECORD_FILE_NAME,
     order_file::{ORDER_FILE_NAME, decode_order_record},
-    signing::RECORD_FILE_NAME,
     step_record::StepRecord,
 };
 use crate::raft::{IntactEntries, LogExtent, decode_restart, salvage_log};

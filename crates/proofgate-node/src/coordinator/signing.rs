@@ -8,7 +8,7 @@ use std::{
     path::Path,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed},
     },
     time::Instant,
 };
@@ -30,7 +30,10 @@ use proofgate_transport::{Peer, Router, Status};
 use tokio::{sync::watch, time::sleep};
 use zeroize::Zeroizing;
 
-use super::order_file::{ORDER_FILE_NAME, OrderFile, get_record_path, write_record};
+use super::{
+    order_file::{ORDER_FILE_NAME, OrderFile, RECORD_FILE_NAME, get_record_path},
+    task_records::create_task_records,
+};
 use crate::{
     failpoint,
     files::write_durably,
@@ -40,7 +43,6 @@ use crate::{
 };
 
 const KEY_FILE_NAME: &str = "wrapping.key";
-pub(super) const RECORD_FILE_NAME: &str = "signer-record";
 /// The key file's prefix tells a key that has no record yet from one whose record is lost.
 const NEW_KEY_PREFIX: &str = "proofgate-wrapping-key-v1 ";
 const RECORDED_KEY_PREFIX: &str = "proofgate-wrapping-key-v2 ";
@@ -93,6 +95,8 @@ pub(super) struct StoredSigner {
     synced_history_length: AtomicUsize,
     /// It changes only while `signer` is locked.
     seals: Mutex<SealHistory>,
+    /// The durable [`Record::task_count`].
+    task_count: AtomicU32,
     pacer: Mutex<RoundPacer>,
     /// The origin of the pacer's time.
     opened_at: Instant,
@@ -131,7 +135,7 @@ impl StoredSigner {
             wrapping_key,
         };
         let wrapping_key = PublicKey(keys.wrapping_key.get_public_key());
-        let stored_round = record.first_unsealed_round;
+        let (stored_round, task_count) = (record.first_unsealed_round, record.task_count);
         let signer =
             Signer::new(keys, &node.consortium, record).with_order_record(order_file.get_stored());
         let charter_round = node.consortium.get_charter().map(|it| it.first_round);
@@ -145,6 +149,7 @@ impl StoredSigner {
             synced_revision: Mutex::new(None),
             write_turn: Arc::default(),
             synced_history_length: AtomicUsize::new(0),
+            task_count: AtomicU32::new(task_count),
             pacer: Mutex::default(),
             opened_at: Instant::now(),
         })
@@ -177,20 +182,23 @@ impl StoredSigner {
         record.filter(|record| !self.order_file.is_stored(record))
     }
 
-    /// Creates the empty records of `task`, unless the stored order record has its creation: a missing one is then lost.
-    /// The caller has the write turn of the default task.
-    fn create_task_records(&self, node: &Node, task: TaskId) -> io::Result<()> {
-        let path = get_record_path(node, RECORD_FILE_NAME, Some(task));
-        let is_recorded =
-            (self.order_file.get_stored()).is_some_and(|it| it.list_tasks().any(|id| id == task));
-        if is_recorded || path.try_exists()? {
-            return Ok(());
+    /// Creates the empty records of those of `tasks` that have never had any. The caller has the write turn of the default task.
+    fn create_task_records(&self, node: &Node, tasks: &[TaskId]) -> io::Result<()> {
+        let (orders, stored_count) = (self.order_file.get_stored(), self.task_count.load(Relaxed));
+        let task_count = create_task_records(node, tasks, orders.as_deref(), stored_count)?;
+        if task_count > stored_count {
+            let bytes = fs::read(get_record_path(node, RECORD_FILE_NAME, None))?;
+            let mut record = Record::decode(&bytes).map_err(io::Error::other)?;
+            record.task_count = task_count;
+            self.write_record(&record)?;
+            self.task_count.store(task_count, Relaxed);
         }
-        write_record(
-            &get_record_path(node, ORDER_FILE_NAME, Some(task)),
-            &OrderRecord::default(),
-        )?;
-        write_durably(&path, &[&Record::default().encode()])
+        Ok(())
+    }
+
+    fn write_record(&self, record: &Record) -> io::Result<()> {
+        self.file.write_all_at(&record.encode(), 0)?;
+        self.file.sync_data()
     }
 
     fn store_record(&self, revision: u64, record: &Record) -> io::Result<()> {
@@ -200,8 +208,8 @@ impl StoredSigner {
             // `run_step` has noted every seal that `record` covers.
             let mut record = record.clone();
             record.first_unsealed_round = self.seals.lock().to_stored();
-            self.file.write_all_at(&record.encode(), 0)?;
-            self.file.sync_data()?;
+            record.task_count = self.task_count.load(Relaxed);
+            self.write_record(&record)?;
             failpoint::trigger("record_synced");
             *synced_revision = Some(revision);
         }
@@ -348,10 +356,9 @@ impl LocalSigner {
             let (_turn, Some(record)) = (turn, stored.find_unsynced_orders()) else {
                 return Ok(());
             };
-            (record
-                .list_tasks()
-                .filter(|_| node.consortium.task.is_none()))
-            .try_for_each(|task| stored.create_task_records(&node, task))?;
+            if node.consortium.task.is_none() {
+                stored.create_task_records(&node, &Vec::from_iter(record.list_tasks()))?;
+            }
             stored.order_file.store_record(record)
         };
         (run_blocking(sync).await).map_err(|error| self.report_write_error(ORDER_FILE_NAME, error))
@@ -365,7 +372,7 @@ impl LocalSigner {
         );
         run_blocking(move || {
             let _turn = turn;
-            (stored.create_task_records(&node, node.consortium.get_task_id()))
+            (stored.create_task_records(&node, &[node.consortium.get_task_id()]))
                 .context("cannot create the signer's records")?;
             let mut task = StoredSigner::open(&node)?;
             let own = task.order_file.get_stored().unwrap_or_default();

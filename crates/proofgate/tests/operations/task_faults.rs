@@ -245,15 +245,14 @@ async fn task_that_has_yet_to_hand_over_survives_the_loss_of_another_member() {
     let (cluster, wire, ..) = start_lagging_task().await;
     cluster.kill_node(parse_principal("coordinator-3"));
     let operator = cluster.operator.select_task("wire").await.unwrap();
-    wait_until(
-        "the leader has seen the loss, and hears the leaver",
-        async || {
-            let nodes = operator.get_status().await.unwrap().nodes;
-            let down = nodes.iter().filter(|node| !node.is_up && !node.is_unknown);
-            down.map(|node| node.node)
-                .eq([parse_principal("coordinator-3")])
-        },
-    )
+    let mut first_remaining_ms = None;
+    wait_until("round time runs for 3 s after the loss", async || {
+        let status = operator.get_status().await.unwrap();
+        let up = status.nodes.iter().filter(|node| node.is_up);
+        let remaining_ms = status.rounds[0].remaining_ms;
+        up.map(|node| node.node.id).eq([1, 2, 4])
+            && *first_remaining_ms.get_or_insert(remaining_ms) >= remaining_ms + 3_000
+    })
     .await;
     complete_round(&wire[1..]).await;
 }
@@ -399,4 +398,32 @@ async fn export_archive_and_salvage_each_restore_every_task() {
         next.model.to_flat(),
         [end.model.to_flat()[0] + 7.0 / 3.0 * STEP; DIMENSION]
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn signer_record_of_a_task_that_is_lost_with_the_order_record_is_not_created_again() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    write_task_files(&cluster.operator_shell, &create_settings());
+    cluster.run_operator(CREATE_WIRE);
+    let task = cluster.operator.select_task("wire").await.unwrap();
+    let id = task.get_session().get_task().unwrap().id;
+    let node = Principal::new(Role::Coordinator, 1);
+    let address = cluster.get_monitor_address(node);
+    wait_until("the coordinator runs the task", async || {
+        fetch_path(address, "/status.json?task=wire").starts_with("HTTP/1.1 200")
+    })
+    .await;
+    cluster.kill_node(node);
+    let identity = cluster.get_directory().get_node(node).get_identity_path();
+    let record_path = identity.join(format!("signer-record.{id}"));
+    for path in [record_path.clone(), identity.join("order-record")] {
+        std::fs::remove_file(path).unwrap();
+    }
+    cluster.start_node(node).unwrap();
+    wait_until_ready(address).await;
+    wait_until("the task has started or failed", async || {
+        record_path.exists() || fetch_path(address, "/status.json").contains("is missing")
+    })
+    .await;
+    assert!(!record_path.exists());
 }
