@@ -28,7 +28,7 @@ cannot race with the expiry of its round, and an expired model can come from an 
 A waiting reader polls one coordinator for 30 s, and believes only the majority that it asks afterwards.
 
 The role `reader` could call `GetRound` and `ListCertificates`, and so learn the hash of every model, aggregate and list of participants, and download them. It now has `GetPromotion` and `ReadBlob`. An ingest node knows no
-roles, so a reader that learns a hash elsewhere can still download that blob.
+roles, so it [serves no reader](bugs/reader-downloads-any-model.md).
 
 ## Wrong guesses
 

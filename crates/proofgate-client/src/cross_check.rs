@@ -4,7 +4,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use proofgate_proto::{
-    bank::{GetRound, RoundInfo},
+    bank::{GetRound, ListTasks, RoundInfo},
     renewal::renew_certificate,
 };
 use proofgate_transport::Endpoint;
@@ -32,6 +32,28 @@ impl Session {
             self.0.preferred_index.store(first_index, Relaxed);
         }
         Ok(())
+    }
+
+    /// Has the session of the default task, which may be idle, learn a committee that this task has handed over to. All
+    /// coordinators that it knows could otherwise leave.
+    pub(crate) async fn update_cluster_committee(&self) {
+        let get_version = |session: &Self| session.get_committees().get_latest().version;
+        let (cluster, name) = (self.get_cluster(), self.get_task_name());
+        if get_version(cluster) >= get_version(self) {
+            return;
+        }
+        // It has just answered. After a failure, the next poll tries again.
+        let (_, endpoint) = self.list_coordinators(None).swap_remove(0);
+        let timeout = crate::failover::Schedule::BULK.hedge_delay;
+        if let Ok(list) = (cluster
+            .0
+            .client
+            .call(&endpoint, ListTasks { name }, timeout))
+        .await
+            && cluster.learn_committees(&list.committee_changes).is_ok()
+        {
+            cluster.save_chain_or_warn().await;
+        }
     }
 
     /// Starts a check at once, the first time that it is called. A new session may have begun at an evicted coordinator.

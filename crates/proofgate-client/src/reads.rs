@@ -122,6 +122,7 @@ impl Session {
             self.advance_head(certificate).await?;
         }
         self.save_chain_or_warn().await;
+        self.update_cluster_committee().await;
         if let Some(current) = &mut info.current {
             // The time is not signed, so it is limited to what the announcement permits.
             let announcement = &current.announcement.statement;

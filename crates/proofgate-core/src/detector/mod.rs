@@ -19,7 +19,7 @@ pub use self::{
     placement::Placement,
 };
 use crate::{
-    CoordinatorId, NodeRegistry, Principal, Role,
+    CoordinatorId, MIN_VERDICT_SITES, NodeRegistry, Principal, Role,
     timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, SLOW_COORDINATOR_DELAY, SLOW_COPY_DELAY},
 };
 
@@ -65,6 +65,28 @@ pub fn is_node_unknown(silence: Option<Duration>, leader_uptime: Duration) -> bo
 
 /// Assesses the nodes of `observations`, for bodies with `copy_count` copies.
 pub fn assess_nodes(
+    observations: &[Observation],
+    registry: &NodeRegistry,
+    copy_count: usize,
+    leader_uptime: Duration,
+) -> Assessment {
+    let assessment = assess_observed(observations, registry, copy_count, leader_uptime);
+    let ring = || assessment.placement.list_nodes();
+    if ring().count() >= copy_count && registry.count_sites(ring()) >= MIN_VERDICT_SITES {
+        return assessment;
+    }
+    // A drained coordinator runs on, so it stores bodies again rather than let every round stall.
+    let mut observations = observations.to_vec();
+    for it in observations
+        .iter_mut()
+        .filter(|it| it.node.role == Role::Coordinator)
+    {
+        it.faults.retain(|&cause| cause != Cause::Drained);
+    }
+    assess_observed(&observations, registry, copy_count, leader_uptime)
+}
+
+fn assess_observed(
     observations: &[Observation],
     registry: &NodeRegistry,
     copy_count: usize,

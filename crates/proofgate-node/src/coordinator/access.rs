@@ -59,7 +59,7 @@ fn is_open(peer: &Peer, path: &str) -> bool {
 /// Returns the least role with which an operator's key may call `path`. An RPC without a row needs an admin.
 fn get_required_role(path: &str) -> OperatorRole {
     match path {
-        // A blob is read by its hash, and a reader learns no hash but those of promoted models.
+        // `is_withheld` limits a reader to the blobs of promoted models.
         GetPromotion::PATH | ReadBlob::PATH => OperatorRole::Reader,
         GetRound::PATH
         | AwaitCertificate::PATH

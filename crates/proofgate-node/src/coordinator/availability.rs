@@ -33,9 +33,12 @@ pub(super) enum AvailabilityError {
 
 impl OperatorApi {
     pub async fn check_availability(&self, operation: &Operation) -> Result<(), AvailabilityError> {
-        use Operation::{Drain, ReplaceCoordinator, Revoke};
+        use Operation::{Drain, MoveCoordinator, ReplaceCoordinator, Revoke};
         let (connection, start) = (&self.leader_connection, Instant::now());
-        if !matches!(operation, Drain(_) | ReplaceCoordinator { .. } | Revoke(_)) {
+        if !matches!(
+            operation,
+            Drain(_) | MoveCoordinator(..) | ReplaceCoordinator { .. } | Revoke(_)
+        ) {
             return check_against_view(operation, &connection.get_state().view, &[]);
         }
         loop {
@@ -54,11 +57,13 @@ impl OperatorApi {
         }
     }
 
-    /// Lists the coordinators that have just written their order records, if `operation` removes one. A coordinator that
+    /// Lists the coordinators that have just written their order records, if `operation` removes or moves one. A coordinator that
     /// cannot record an order signs nothing after it, and its heartbeats say so only once a write has failed.
     async fn list_recorders(&self, operation: &Operation, view: &View) -> Vec<Principal> {
         let leaver = match *operation {
-            Operation::ReplaceCoordinator { old, .. } => old.into(),
+            Operation::ReplaceCoordinator { old, .. } | Operation::MoveCoordinator(old, _) => {
+                old.into()
+            }
             Operation::Revoke(node) if view.coordinators.iter().any(|it| it.principal == node) => {
                 node
             }
@@ -97,7 +102,8 @@ fn check_against_view(
         Operation::Configure(ref settings) => {
             return Ok(settings.check_verdict_quorum(majority)?);
         }
-        Operation::ReplaceCoordinator { old, .. } => (
+        // No round opens until a majority has answered at the new addresses, and no order can correct one before that.
+        Operation::ReplaceCoordinator { old, .. } | Operation::MoveCoordinator(old, _) => (
             count_voters_without(old.into()),
             majority,
             "voting coordinators",

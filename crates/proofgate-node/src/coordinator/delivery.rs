@@ -52,10 +52,15 @@ async fn handle_read(
         // A peer gets only what is here, or two coordinators could wait for each other.
         delivery.blobs.answer_read(request).await
     } else {
-        if !delivery.distributor.is_public(blob) {
+        let applied = &delivery.round_reads.replica.applied;
+        let is_withheld = || super::promotions::is_withheld(&applied.read(), peer.principal, blob);
+        if !delivery.distributor.is_public(blob) || is_withheld() {
             delivery.round_reads.catch_up().await?;
         }
-        delivery.answer_public_read(request).await?
+        match is_withheld() {
+            true => None,
+            false => delivery.answer_public_read(request).await?,
+        }
     };
     let not_found = || {
         Status::not_found(format!(

@@ -23,9 +23,10 @@ use proofgate_core::{
     AcceptanceBatch, Announcement, Certificate, Endorsed, OperatorRole, Role, Signed, TaskId,
     eviction::{MemberState, Responder},
     protobuf::Message,
+    retention::REQUIRED_WITNESS_COUNT,
     signer::{OrderRecord, Report, SealProgress, SignedSettlement},
     state::{ClusterState, Exclusions, Restart, RestartOrder, Transcript},
-    timeouts::{CALL_TIMEOUT, SEAL_LIMIT_TIMEOUT},
+    timeouts::{CALL_TIMEOUT, NODE_LOST_TIMEOUT, SEAL_LIMIT_TIMEOUT},
 };
 use proofgate_proto::{
     get_endpoint,
@@ -48,6 +49,7 @@ use super::{
     task_signers::{TaskSigners, describe_tasks, read_participants},
 };
 use crate::{
+    access::count_denials,
     failpoint,
     files::write_durably,
     history::record_interrupted_rounds,
@@ -167,6 +169,7 @@ pub(super) async fn run_suspended(
     let task_routers = open_suspended_tasks(&node, &applied, &signers).await?;
     let router = proposals.add_routes(Router::new().route_tasks(&task_routers));
     let router = (evictor.add_routes(router)).suspend_other_routes(SUSPENSION_CAUSE);
+    tasks.spawn_fallible(watch_revocation(node.clone(), applied.clone()));
     let guard = AccessGuard {
         applied,
         committees: node.consortium.to_chain()?,
@@ -176,6 +179,15 @@ pub(super) async fn run_suspended(
     let authorize = move |peer: &Peer| evictor.authorize_peer(peer);
     tasks.serve(&node, node.bind_listener()?, router, authorize);
     node.run_until_signal(&mut tasks).await
+}
+
+/// Fails once two members deny this suspended coordinator, for which no restart is then left to come.
+async fn watch_revocation(node: Arc<Node>, applied: Arc<AppliedState>) -> anyhow::Result<()> {
+    let members = applied.list_peers(node.principal);
+    while count_denials(&node, &members).await < REQUIRED_WITNESS_COUNT {
+        sleep(NODE_LOST_TIMEOUT).await;
+    }
+    anyhow::bail!("coordinator {} was revoked or replaced", node.principal.id)
 }
 
 impl Evictor {

@@ -90,7 +90,7 @@ impl Rejoiner {
                     self.replica.hand_over().await;
                     // Raft stops replicating to a leaver before it learns of its own revocation, so it asks.
                     ensure!(
-                        !is_revoked && connection.count_denials(&list_peers()).await == 0,
+                        !is_revoked && crate::access::count_denials(&self.node, &list_peers()).await == 0,
                         "{removal}"
                     );
                 }

@@ -16,8 +16,8 @@ use proofgate_transport::{DownloadChunks, Peer, Router, Status, TaskRouters};
 use tokio::sync::Semaphore;
 
 use super::{
-    access::AccessGuard, blob_files::BlobFiles, retained::describe_retained,
-    task_signers::TaskSigners,
+    access::AccessGuard, blob_files::BlobFiles, promotions::is_withheld,
+    retained::describe_retained, task_signers::TaskSigners,
 };
 use crate::{
     ingest::open_stored_bodies,
@@ -158,11 +158,12 @@ impl SuspendedReads {
 
     async fn read_blob(
         self: Arc<Self>,
-        _: Peer,
+        peer: Peer,
         request: ReadBlob,
     ) -> Result<((), DownloadChunks), Status> {
         let blob = request.get_blob();
-        if !self.applied.read().list_public_blobs().any(|it| it == blob) {
+        let is_public = self.applied.read().list_public_blobs().any(|it| it == blob);
+        if !is_public || is_withheld(&self.applied.read(), peer.principal, blob) {
             return Err(self.describe_suspension());
         }
         let chunks = self.files.clone().answer_read(request).await;

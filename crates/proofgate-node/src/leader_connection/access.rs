@@ -2,22 +2,19 @@
 
 use std::sync::Arc;
 
-use futures::future::join_all;
 use proofgate_core::{
-    CoordinatorId, Principal, PublicKey, Role, TaskId,
-    retention::REQUIRED_WITNESS_COUNT,
-    timeouts::{NODE_LOST_TIMEOUT, PROBE_TIMEOUT},
+    CoordinatorId, Principal, PublicKey, Role, TaskId, retention::REQUIRED_WITNESS_COUNT,
+    timeouts::NODE_LOST_TIMEOUT,
 };
 use proofgate_proto::{bank::ReadProof, get_endpoint};
-use proofgate_transport::{Code, Endpoint, Peer, Rpc, Status};
+use proofgate_transport::{Endpoint, Peer, Rpc, Status};
 use tokio::time::{Instant, sleep};
 
 use super::LeaderConnection;
 use crate::{
-    access::{check_pinned_key, is_link_probe},
+    access::{check_pinned_key, count_denials, is_link_probe},
     failpoint,
     node::to_retry,
-    rpc::GetCommitteeChanges,
 };
 
 impl LeaderConnection {
@@ -74,22 +71,12 @@ impl LeaderConnection {
         loop {
             self.wait_until_cut_off().await;
             if !failpoint::trigger("ignore_denials")
-                && self.count_denials(&list_members()).await >= REQUIRED_WITNESS_COUNT
+                && count_denials(&self.node, &list_members()).await >= REQUIRED_WITNESS_COUNT
             {
                 return;
             }
             sleep(NODE_LOST_TIMEOUT).await;
         }
-    }
-
-    /// Returns the number of `members` that deny this node a call that is open to every key that is not revoked.
-    pub async fn count_denials(&self, members: &[Endpoint]) -> usize {
-        let call =
-            |member| (self.node.client).call(member, GetCommitteeChanges(u32::MAX), PROBE_TIMEOUT);
-        let errors = (join_all(members.iter().map(call)).await.into_iter()).filter_map(Result::err);
-        errors
-            .filter(|status| status.code() == Code::PermissionDenied)
-            .count()
     }
 
     fn may_read(&self, caller: Principal, task: TaskId) -> bool {

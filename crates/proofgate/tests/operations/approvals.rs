@@ -124,6 +124,9 @@ async fn every_rpc_admits_exactly_the_operator_roles_that_include_it() {
                 // An empty stream is decoded, and found invalid, only after the caller is admitted.
                 let expected = match required {
                     _ if node == ingest && !is_listed("ReadBlob") => Code::Unimplemented,
+                    _ if node == ingest && role == Some(OperatorRole::Reader) => {
+                        Code::PermissionDenied
+                    }
                     Some(&(required, _)) if role < Some(required) => Code::PermissionDenied,
                     _ => Code::InvalidArgument,
                 };

@@ -84,13 +84,14 @@ pub(super) async fn handle_heartbeat(
     })
 }
 
-/// Lists the banks and the operators that may read the task of `state`.
+/// Lists the banks and the operators that may read every public blob of the task of `state`.
 fn list_clients(state: &ClusterState) -> BTreeSet<Principal> {
     let (chain, name) = (&state.operator_chain, state.get_task_name());
     let operators = (chain.list_operators().map(|(operator, _)| operator)).filter(|&operator| {
         chain
             .get_grant(operator)
             .is_some_and(|it| it.covers_task(name))
+            && !crate::coordinator::promotions::is_reader(state, operator)
     });
     (state.roster.banks.keys().map(|&bank| bank.into()))
         .chain(operators)
