@@ -19,7 +19,7 @@ pub(super) fn is_reader(state: &ClusterState, caller: Principal) -> bool {
 pub(super) fn is_withheld(state: &ClusterState, caller: Principal, blob: BlobRef) -> bool {
     caller.role == Role::Operator
         && is_reader(state, caller)
-        && state.list_promotions().all(|it| it.state.model != blob)
+        && (state.operator_chain.list_promotions()).all(|(.., it)| it.state.model != blob)
 }
 
 pub(super) async fn get_promotion(

@@ -242,7 +242,7 @@ async fn start_lagging_task() -> (TestCluster, Vec<Bank>, Round, Principal) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn task_that_has_yet_to_hand_over_survives_the_loss_of_another_member() {
-    let (cluster, wire, ..) = start_lagging_task().await;
+    let (cluster, wire, _, new) = start_lagging_task().await;
     cluster.kill_node(parse_principal("coordinator-3"));
     let operator = cluster.operator.select_task("wire").await.unwrap();
     let mut first_remaining_ms = None;
@@ -250,7 +250,7 @@ async fn task_that_has_yet_to_hand_over_survives_the_loss_of_another_member() {
         let status = operator.get_status().await.unwrap();
         let up = status.nodes.iter().filter(|node| node.is_up);
         let remaining_ms = status.rounds[0].remaining_ms;
-        up.map(|node| node.node.id).eq([1, 2, 4])
+        up.map(|node| node.node.id).eq([1, 2, 4, new.id])
             && *first_remaining_ms.get_or_insert(remaining_ms) >= remaining_ms + 3_000
     })
     .await;
