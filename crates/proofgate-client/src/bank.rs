@@ -14,7 +14,7 @@ use std::{
 use parking_lot::Mutex;
 use proofgate_core::{
     Announcement, BankId, Certificate, Digest, Endorsed, Outcome, Refusal, Role, Statement,
-    Submission, state::Phase,
+    Submission, state::Phase, timeouts::STALL_TIMEOUT,
 };
 use proofgate_model::Model;
 use proofgate_proof::{ProveError, ProvenUpdate, RoundContext, prepare_prover, prove};
@@ -142,9 +142,16 @@ impl Bank {
             let announcement = &current.announcement;
             let (base, models) = (announcement.statement.base, &self.0.models);
             let certificate = (info.latest_certificate.as_ref()).map(|latest| &latest.statement);
+            let started_at = Instant::now();
             match (models.obtain_model(base, certificate, None, &info.sources)).await {
                 Ok(model) => {
                     models.begin_round(announcement, &info.sources);
+                    // A slow delivery extends the deadline.
+                    let mut deadline = deadline;
+                    if started_at.elapsed() >= STALL_TIMEOUT {
+                        let refresh = self.refresh_deadline(announcement.statement.round);
+                        deadline = Box::pin(refresh).await.unwrap_or(deadline);
+                    }
                     return Ok(self.join_round(current, model, deadline));
                 }
                 // The model may have expired during its download.
@@ -178,6 +185,14 @@ impl Bank {
             });
         }
         Ok(self.join_round(current, model, deadline))
+    }
+
+    /// Returns the deadline of `round` if that is open, and a coordinator answers without a long delay.
+    async fn refresh_deadline(&self, round: u64) -> Option<Instant> {
+        let info = tokio::time::timeout(2 * STALL_TIMEOUT, self.0.session.get_round());
+        let current = info.await.ok()?.ok()?.current?;
+        (current.announcement.statement.round == round && current.phase == Phase::Open)
+            .then(|| Instant::now() + Duration::from_millis(current.remaining_ms))
     }
 
     fn join_round(&self, current: CurrentRound, model: Arc<Model>, deadline: Instant) -> Round {

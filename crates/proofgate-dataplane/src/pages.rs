@@ -54,6 +54,14 @@ pub(crate) struct Pages {
     charge: Charge,
 }
 
+/// Returns the memory that the blocks of `length` bytes take.
+pub(crate) fn count_page_bytes(length: usize) -> usize {
+    match length % BLOCK_BYTES <= BLOCK_BYTES / 2 {
+        true => length.next_multiple_of(PAGE_BYTES),
+        false => length.next_multiple_of(BLOCK_BYTES),
+    }
+}
+
 impl PagePool {
     pub fn charge_bytes(self: &Arc<Self>, byte_count: usize) -> Charge {
         self.state.lock().used_bytes += byte_count;
@@ -63,8 +71,8 @@ impl PagePool {
     /// Returns at least `length` bytes, which is at most a block, even beyond the limit. They may hold the bytes of
     /// their previous use.
     pub fn take_pages(self: &Arc<Self>, length: usize) -> Pages {
-        if length <= BLOCK_BYTES / 2 {
-            let length = length.next_multiple_of(PAGE_BYTES);
+        let length = count_page_bytes(length);
+        if length < BLOCK_BYTES {
             return Pages {
                 storage: Storage::Heap(vec![0; length + PAGE_BYTES]),
                 charge: self.charge_bytes(length),

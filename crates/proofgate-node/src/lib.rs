@@ -1,6 +1,7 @@
 //! The nodes of proofgate: coordinator, ingest and verifier. `docs/architecture.md` describes them.
 
 mod access;
+mod bank_downloads;
 mod batcher;
 mod claim_client;
 mod config;

@@ -12,10 +12,13 @@ use futures::FutureExt;
 use proofgate_core::{Consortium, CoordinatorId, Principal, Role, TaskId, state::Exclusions};
 pub(crate) use proofgate_dataplane::run_blocking;
 use proofgate_proto::{
-    bank::{GetRevocation, SignRefusal, SignRevocation},
+    bank::{AwaitCertificate, GetRevocation, GetRound, SignRefusal, SignRevocation},
+    blob::SubscribeToResult,
     load_consortium,
 };
-use proofgate_transport::{Blocklist, Client, Code, Identity, Peer, Relays, Router, Rpc, Status};
+use proofgate_transport::{
+    Blocklist, Client, Code, FileShortage, Identity, Peer, Relays, Router, Rpc, Status,
+};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -23,7 +26,8 @@ use tokio::{
 };
 
 use crate::{
-    NodeConfig, held_rounds::HeldRoundStore, monitor::Monitor, overload::CoordinatorOverload,
+    NodeConfig, bank_downloads::BankDownloads, held_rounds::HeldRoundStore, monitor::Monitor,
+    overload::CoordinatorOverload, scheduling_probe::OVERLOAD_WINDOW,
 };
 
 /// Hashing this much takes about 50 µs.
@@ -47,6 +51,7 @@ pub(crate) struct Node {
     pub monitor: Arc<Monitor>,
     pub overload: Arc<CoordinatorOverload>,
     pub held_rounds: Arc<HeldRoundStore>,
+    pub bank_downloads: Arc<BankDownloads>,
     /// Set by the handler of SIGTERM and SIGINT itself, before any task has woken up.
     pub has_stop_signal: Arc<AtomicBool>,
 }
@@ -95,6 +100,7 @@ impl Node {
             relays,
             monitor,
             overload: Arc::default(),
+            bank_downloads: Arc::default(),
             has_stop_signal: Arc::default(),
         }))
     }
@@ -116,6 +122,7 @@ impl Node {
             principal: self.principal,
             overload: self.overload.clone(),
             held_rounds: self.held_rounds.clone(),
+            bank_downloads: self.bank_downloads.clone(),
             incarnation: self.incarnation,
             revoked_coordinators: self.revoked_coordinators.clone(),
             client: self.client.to_task(Some(task)),
@@ -141,6 +148,19 @@ impl Node {
                 monitor.report_unreadable_message(peer.principal, status.message());
             }
         })
+    }
+
+    /// Returns whether this node has just cut off a bank for lack of files, and raises the alarm for that.
+    pub fn check_file_limit(&self) -> bool {
+        let shortage = self.identity.get_peers().find_file_shortage();
+        let shortage = shortage.filter(|it| it.occurred_at.elapsed() < OVERLOAD_WINDOW);
+        if let Some(FileShortage { file_limit, .. }) = shortage {
+            let message = format!(
+                "this node closes connections that banks are using, since its limit on open files is {file_limit}; allow it one per bank, and more"
+            );
+            self.monitor.set_alarm("file_limit", Some(message));
+        }
+        shortage.is_some()
     }
 
     pub fn load_file(config_path: &Path, role: Role) -> anyhow::Result<Arc<Self>> {
@@ -219,6 +239,12 @@ impl Tasks {
         if node.principal.role == Role::Coordinator {
             router = router.relay_connections(&node.relays);
         }
+        // A bank repeats these at no cost to its round.
+        let router = router.mark_long_polls(&[
+            GetRound::PATH,
+            AwaitCertificate::PATH,
+            SubscribeToResult::PATH,
+        ]);
         let router = node.report_decode_errors(router.require_cluster(node.consortium.cluster_id));
         let server = proofgate_transport::serve(
             listener,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use proofgate_core::{BankId, Principal, Role, SiteId, decision::VerifierSites};
+use proofgate_core::{BankId, Principal, Role, SiteId, TaskId, decision::VerifierSites};
 use proofgate_transport::Endpoint;
 
 use crate::view::{IngestView, View, is_up};
@@ -16,15 +16,23 @@ impl View {
         (self.ingest.iter()).filter(|it| it.capabilities.storing.is_usable())
     }
 
-    /// Returns whether the placement has enough nodes and sites for a body.
-    pub(crate) fn can_store_bodies(&self) -> bool {
-        self.can_store_body_on(&Vec::from_iter(self.placement.list_nodes()))
+    fn is_blocked(&self, node: Principal, task: TaskId) -> bool {
+        (self.find_ingest(node)).is_some_and(|it| it.blocked_tasks.contains(&task))
     }
 
-    /// Lists the nodes to which `bank` should upload, best first. The list changes only with the nodes.
-    pub(crate) fn list_upload_targets_for(&self, bank: BankId) -> Vec<Endpoint> {
+    /// Returns whether the placement has enough nodes and sites for a body of `task`.
+    pub(crate) fn can_store_bodies(&self, task: TaskId) -> bool {
+        let nodes = self.placement.list_nodes();
+        self.can_store_body_on(&Vec::from_iter(
+            nodes.filter(|&it| !self.is_blocked(it, task)),
+        ))
+    }
+
+    /// Lists the nodes to which `bank` should upload for `task`, best first. The list changes only with the nodes.
+    pub(crate) fn list_upload_targets_for(&self, task: TaskId, bank: BankId) -> Vec<Endpoint> {
         let targets = self.placement.list_targets(bank).into_iter();
-        (targets.filter_map(|node| self.find_endpoint(node)))
+        (targets.filter(|&node| !self.is_blocked(node, task)))
+            .filter_map(|node| self.find_endpoint(node))
             .take(MAX_BANK_TARGETS)
             .collect()
     }

@@ -149,8 +149,12 @@ pub struct IngestLoad {
     pub completed_upload_count: u64,
     /// The latest polls of the banks whose bodies are missing.
     pub bank_polls: Vec<BankPoll>,
-    /// Whether a write has failed recently.
+    /// The banks that download a model of each task, or a step toward one.
+    pub downloading_banks: std::collections::BTreeMap<TaskId, Vec<proofgate_core::BankId>>,
+    /// Whether its storage keeps it from taking the bodies of every round in progress.
     pub is_disk_failing: bool,
+    /// Otherwise, the tasks whose bodies it cannot take.
+    pub blocked_tasks: Vec<TaskId>,
     /// Whether its disk has stalled recently.
     pub is_disk_slow: bool,
     /// The milliseconds by which each node that it copies to would be late with a body.

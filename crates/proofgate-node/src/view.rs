@@ -100,6 +100,8 @@ pub struct IngestView {
     pub write_rate: u32,
     /// The idle cores of its machine, in thousandths.
     pub idle_millicores: u32,
+    /// The tasks whose bodies its storage keeps it from taking, unless that holds for all.
+    pub blocked_tasks: Vec<TaskId>,
     /// The time since its last heartbeat.
     pub silent_ms: u64,
     /// What the failure detector has concluded.

@@ -8,19 +8,19 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
+    time::Instant,
 };
 
 use parking_lot::Mutex;
+use proofgate_core::timeouts::STALL_TIMEOUT;
 use rlimit::Resource;
 use tokio::sync::oneshot;
 
-use crate::keepalive::Activity;
+use crate::{FileShortage, keepalive::Activity};
 
 /// Handshakes and the node each get this fraction of the limit, within `RESERVE_RANGE`.
 const RESERVE_DIVISOR: usize = 16;
 const RESERVE_RANGE: std::ops::RangeInclusive<usize> = 128..=4_096;
-/// The newest connections, this fraction of all, may only be waiting for their first call and do not count as idle.
-const GRACE_DIVISOR: usize = 64;
 
 /// Bounds the memory and the delay of the queued handshakes, which anybody can open.
 const LOANS_PER_HANDSHAKE: usize = 4;
@@ -115,13 +115,26 @@ impl Drop for HandshakeEntry {
     }
 }
 
-/// Dropping the sender closes the connection.
-type OpenConnection = (Arc<Activity>, oneshot::Sender<()>);
+/// Dropping it closes the connection.
+struct OpenConnection {
+    activity: Arc<Activity>,
+    opened_at: Instant,
+    _sender: oneshot::Sender<()>,
+}
+
+impl OpenConnection {
+    /// Returns whether its bank loses time if it is closed. The first call of a new one may be on its way.
+    fn is_needed(&self) -> bool {
+        self.activity.has_urgent_call()
+            || (!self.activity.has_had_call() && self.opened_at.elapsed() < STALL_TIMEOUT)
+    }
+}
 
 /// The open connections of all banks.
 pub(crate) struct ConnectionTable {
     /// The number of sockets whose handshake may be in progress.
     pub max_handshakes: usize,
+    file_limit: usize,
     max_connections: usize,
     next_key: AtomicU64,
     files: Mutex<Files>,
@@ -133,6 +146,14 @@ struct Files {
     connections: BTreeMap<u64, OpenConnection>,
     /// The handshakes that use a file which no connection needs.
     loans: BTreeMap<u64, oneshot::Sender<()>>,
+    /// The connections of nodes beyond the reserve.
+    node_connection_count: usize,
+}
+
+impl Files {
+    fn count_used(&self) -> usize {
+        self.connections.len() + self.loans.len() + self.node_connection_count
+    }
 }
 
 /// The entry of one connection or loan. It is removed on drop.
@@ -152,6 +173,7 @@ impl ConnectionTable {
             (file_limit / RESERVE_DIVISOR).clamp(*RESERVE_RANGE.start(), *RESERVE_RANGE.end());
         Self {
             max_handshakes: reserve,
+            file_limit,
             max_connections: file_limit.saturating_sub(2 * reserve).max(1),
             next_key: AtomicU64::new(0),
             files: Mutex::default(),
@@ -161,7 +183,7 @@ impl ConnectionTable {
     /// Lends a free file to a handshake, until a connection needs it.
     pub fn try_lend_file(self: &Arc<Self>) -> Option<TableEntry> {
         let files = &mut *self.files.lock();
-        let is_free = files.connections.len() + files.loans.len() < self.max_connections;
+        let is_free = files.count_used() < self.max_connections;
         (is_free && files.loans.len() < LOANS_PER_HANDSHAKE * self.max_handshakes).then(|| {
             let (sender, entry) = self.create_entry();
             files.loans.insert(entry.key, sender);
@@ -169,25 +191,48 @@ impl ConnectionTable {
         })
     }
 
-    /// Registers a connection. If the table is full, it evicts the newest loan, or else the newest connection without a
-    /// call, or else the oldest.
+    /// Keeps files for `node_connection_count` connections to and from other nodes. Half of the node's reserve is for those.
+    pub fn reserve_files(&self, node_connection_count: usize) {
+        self.files.lock().node_connection_count =
+            node_connection_count.saturating_sub(self.max_handshakes / 2);
+    }
+
+    /// Registers a connection, even beyond the limit.
     pub fn add_connection(self: &Arc<Self>, activity: Arc<Activity>) -> TableEntry {
         let (sender, entry) = self.create_entry();
-        let Files { connections, loans } = &mut *self.files.lock();
-        if connections.len() + loans.len() >= self.max_connections && loans.pop_last().is_none() {
-            // A bank's first connection is the one that it will use again; later ones served a hedge or a download.
-            let mut candidates = connections
-                .iter()
-                .rev()
-                .skip(connections.len() / GRACE_DIVISOR);
-            let idle = candidates.find(|(_, (other, _))| other.is_idle());
-            match idle.map(|(&idle_key, _)| idle_key) {
-                Some(idle_key) => drop(connections.remove(&idle_key)),
-                None => drop(connections.pop_first()),
-            }
-        }
-        connections.insert(entry.key, (activity, sender));
+        let connection = OpenConnection {
+            activity,
+            opened_at: Instant::now(),
+            _sender: sender,
+        };
+        self.files.lock().connections.insert(entry.key, connection);
         entry
+    }
+
+    /// Closes sockets down to the limit, but never the last connection: the newest loan, or else the newest idle connection,
+    /// the oldest that only waits in long polls, or the oldest. Only the last is a shortage.
+    pub fn evict_excess(&self) -> Option<FileShortage> {
+        let (files, mut shortage) = (&mut *self.files.lock(), None);
+        while files.count_used() > self.max_connections
+            && files.connections.len() + files.loans.len() > 1
+        {
+            if files.loans.pop_last().is_some() {
+                continue;
+            }
+            let mut unneeded = files.connections.iter().filter(|(_, it)| !it.is_needed());
+            // A bank's first connection is the one that it will use again; later ones served a hedge or a download.
+            let idle = unneeded.clone().rfind(|(_, it)| it.activity.is_idle());
+            if let Some((&key, _)) = idle.or_else(|| unneeded.next()) {
+                files.connections.remove(&key);
+                continue;
+            }
+            files.connections.pop_first();
+            shortage = Some(FileShortage {
+                occurred_at: Instant::now(),
+                file_limit: self.file_limit,
+            });
+        }
+        shortage
     }
 
     fn create_entry(self: &Arc<Self>) -> (oneshot::Sender<()>, TableEntry) {
@@ -248,23 +293,37 @@ mod tests {
         let mut loan = table.try_lend_file().unwrap();
         assert!(table.try_lend_file().is_none());
         let _second = table.add_connection(Arc::default());
+        assert!(table.evict_excess().is_none());
         assert_eq!(loan.evicted.try_recv(), Err(TryRecvError::Closed));
         assert_eq!(connection.evicted.try_recv(), Err(TryRecvError::Empty));
     }
 
     #[test]
-    fn full_table_evicts_the_newest_idle_connection_past_its_grace() {
+    fn node_connections_evict_idle_banks_then_long_polls_and_only_then_cause_a_shortage() {
         let table = Arc::new(ConnectionTable {
-            max_connections: GRACE_DIVISOR,
+            max_connections: 6,
             ..ConnectionTable::new()
         });
-        let activities: Vec<Arc<Activity>> = (0..=GRACE_DIVISOR).map(|_| Arc::default()).collect();
-        let _call = activities[GRACE_DIVISOR - 2].start_call();
-        let add_connection = |activity| table.add_connection(activity);
-        let mut entries: Vec<_> = activities.iter().cloned().map(add_connection).collect();
-        let evicted_indices: Vec<_> = (0..entries.len())
-            .filter(|&index| entries[index].evicted.try_recv() == Err(TryRecvError::Closed))
-            .collect();
-        assert_eq!(evicted_indices, [GRACE_DIVISOR - 3]);
+        let activities = [(); 6].map(|()| Arc::<Activity>::default());
+        let _calls = [(0, true), (2, false), (4, false)]
+            .map(|(index, is_urgent)| activities[index].accept_call(is_urgent));
+        drop([1, 3].map(|index| activities[index].accept_call(true)));
+        let mut entries = activities.map(|activity| table.add_connection(activity));
+        // The first call of the last one is on its way, however slowly this test runs.
+        table
+            .files
+            .lock()
+            .connections
+            .last_entry()
+            .unwrap()
+            .get_mut()
+            .opened_at += STALL_TIMEOUT * 600;
+        for (step, expected_index) in [3, 1, 2, 4, 0].into_iter().enumerate() {
+            let evicted = &mut entries[expected_index].evicted;
+            assert_eq!(evicted.try_recv(), Err(TryRecvError::Empty));
+            table.reserve_files(table.max_handshakes / 2 + step + 1);
+            assert_eq!(table.evict_excess().is_some(), expected_index == 0);
+            assert_eq!(evicted.try_recv(), Err(TryRecvError::Closed));
+        }
     }
 }

@@ -4,7 +4,6 @@ use std::{
     collections::VecDeque,
     error::Error,
     net::{IpAddr, SocketAddr},
-    os::fd::AsFd,
     sync::Arc,
     time::Duration,
 };
@@ -22,7 +21,7 @@ use tonic::Status;
 use tower::ServiceExt;
 
 use crate::{
-    Proxy, call_hedged, proxy::ProxyRule, server_wait::ServerWait, socket::is_acknowledged,
+    Proxy, call_hedged, proxy::ProxyRule, server_wait::ServerWait, socket::HandshakeKeepalive,
 };
 
 pub(crate) type BoxError = Box<dyn Error + Send + Sync>;
@@ -104,19 +103,21 @@ impl Route<'_> {
         let attempt = async |address| {
             let socket = self.dial_repeatedly(address).await?;
             // A proxy acknowledges in the server's stead.
-            let probe = (socket.as_fd().try_clone_to_owned().ok()).filter(|_| self.proxy.is_none());
+            let keepalive = HandshakeKeepalive::start(&socket).ok();
+            let probe = keepalive.as_ref().filter(|_| self.proxy.is_none());
             let successor = async {
                 let backoff =
                     Backoff::new(HANDSHAKE_STALL_TIMEOUT + 2 * self.round_trip, Duration::MAX);
                 let wait_for_stall =
                     |count| self.server_wait.sleep_beyond(backoff.compute_delay(count));
                 wait_for_stall(0).await;
-                while probe.as_ref().is_some_and(is_acknowledged) {
+                while probe.is_some_and(HandshakeKeepalive::is_acknowledged) {
                     wait_for_stall(0).await;
                 }
                 let mut stall_count = 0;
                 loop {
                     let socket = self.dial_repeatedly(address).await?;
+                    let _keepalive = HandshakeKeepalive::start(&socket);
                     tokio::select! {
                         biased;
                         result = handshake(socket) => return Ok::<_, Status>(result),
@@ -215,6 +216,21 @@ mod tests {
             Ok(())
         });
         timeout(3 * DIAL_TIMEOUT, connect).await.unwrap().unwrap();
+    }
+
+    #[tokio::test]
+    async fn socket_is_probed_within_the_recovery_window_only_during_its_handshake() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (options, address) = (create_options(), listener.local_addr().unwrap().to_string());
+        let route = options.resolve_route(&address).await.unwrap();
+        let is_probed = |stream: &TcpStream| {
+            let socket = socket2::SockRef::from(stream);
+            let times = [socket.tcp_keepalive_time(), socket.tcp_keepalive_interval()];
+            socket.keepalive().unwrap() && times.map(|it| it.unwrap().as_secs()) == [1, 1]
+        };
+        let connect = route.connect(async |stream| Ok((is_probed(&stream), stream)));
+        let (was_probed, stream) = connect.await.unwrap();
+        assert!(was_probed && !is_probed(&stream));
     }
 
     #[tokio::test]

@@ -89,6 +89,9 @@ pub(crate) struct Activity {
     ping_requested: Notify,
     pub traffic: Arc<Traffic>,
     call_count: AtomicUsize,
+    /// The calls in progress at a server that are no long polls.
+    urgent_call_count: AtomicUsize,
+    has_had_call: AtomicBool,
     check_requested: Notify,
     is_retired: AtomicBool,
     is_suspect: AtomicBool,
@@ -98,6 +101,7 @@ pub(crate) struct Activity {
 pub(crate) struct ActiveCall {
     activity: Arc<Activity>,
     initial_response_count: u64,
+    is_urgent: bool,
 }
 
 impl Activity {
@@ -108,7 +112,25 @@ impl Activity {
         ActiveCall {
             activity: self.clone(),
             initial_response_count: self.response_count.load(Relaxed),
+            is_urgent: false,
         }
+    }
+
+    /// Does the same at a server. A call `is_urgent` if its caller loses time when it must repeat it.
+    pub fn accept_call(self: &Arc<Self>, is_urgent: bool) -> ActiveCall {
+        let mut call = self.start_call();
+        call.is_urgent = is_urgent;
+        self.urgent_call_count.fetch_add(is_urgent.into(), Relaxed);
+        self.has_had_call.store(true, Relaxed);
+        call
+    }
+
+    pub fn has_urgent_call(&self) -> bool {
+        self.urgent_call_count.load(Relaxed) > 0
+    }
+
+    pub fn has_had_call(&self) -> bool {
+        self.has_had_call.load(Relaxed)
     }
 
     /// Ends the pause of an idle connection.
@@ -231,6 +253,7 @@ impl ActiveCall {
 impl Drop for ActiveCall {
     fn drop(&mut self) {
         self.activity.call_count.fetch_sub(1, Relaxed);
+        (self.activity.urgent_call_count).fetch_sub(self.is_urgent.into(), Relaxed);
     }
 }
 

@@ -48,7 +48,7 @@ pub use hedge::{call_hedged, run_hedged};
 pub use identity::Identity;
 pub use inbox::UnreadLimit;
 pub use limits::{BankLimits, RequestPermit};
-pub use peers::{BankContact, PeerGroup, Peers};
+pub use peers::{BankContact, FileShortage, PeerGroup, Peers};
 pub use pki::PkiError;
 pub use proxy::{Proxy, ProxyError};
 pub use recovery::ConnectionHandle;

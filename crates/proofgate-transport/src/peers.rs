@@ -25,12 +25,22 @@ pub struct BankContact {
     pub called_at: Option<Instant>,
 }
 
+/// The close of a connection that a bank needed, for lack of files.
+#[derive(Clone, Copy, Debug)]
+pub struct FileShortage {
+    /// When it was closed.
+    pub occurred_at: Instant,
+    /// The limit on open files.
+    pub file_limit: usize,
+}
+
 /// The traffic with each peer, and the coordinators that have moved.
 #[derive(Default)]
 pub struct Peers {
     traffic: Mutex<BTreeMap<PeerGroup, Arc<Traffic>>>,
     contacts: Mutex<BTreeMap<Principal, BankContact>>,
     committees: Mutex<Option<CommitteeChain>>,
+    pub(crate) file_shortage: Mutex<Option<FileShortage>>,
 }
 
 impl Peers {
@@ -47,6 +57,18 @@ impl Peers {
     /// Returns when `bank` has last reached this process.
     pub fn get_contact(&self, bank: Principal) -> BankContact {
         self.contacts.lock().get(&bank).copied().unwrap_or_default()
+    }
+
+    /// Returns the latest shortage of files of this process's server.
+    pub fn find_file_shortage(&self) -> Option<FileShortage> {
+        *self.file_shortage.lock()
+    }
+
+    /// Returns the number of open connections to and from other nodes. Each holds the traffic of its peer.
+    pub(crate) fn count_node_connections(&self) -> usize {
+        let traffic = self.traffic.lock();
+        let nodes = (traffic.iter()).filter(|(group, _)| matches!(group, PeerGroup::Node(_)));
+        nodes.map(|(_, it)| Arc::strong_count(it) - 1).sum()
     }
 
     pub(crate) fn update_contact(&self, peer: Principal, update: impl FnOnce(&mut BankContact)) {

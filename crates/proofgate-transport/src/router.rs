@@ -66,6 +66,7 @@ pub struct Router {
     pub(crate) cluster_id: Option<http::HeaderValue>,
     /// Why the procedures without a route are unavailable, if that is temporary.
     pub(crate) suspension: Option<&'static str>,
+    pub(crate) long_polls: &'static [&'static str],
     hooks: Arc<Hooks>,
     pub(crate) relays: Option<Relays>,
     pub(crate) bank_tasks: Vec<Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>>,
@@ -122,6 +123,12 @@ impl Router {
     /// Makes every procedure without a route answer "retry", with `cause`.
     pub fn suspend_other_routes(mut self, cause: &'static str) -> Self {
         self.suspension = Some(cause);
+        self
+    }
+
+    /// Lets a server that lacks files close the connections that only wait in calls to `paths`, before any other busy one.
+    pub fn mark_long_polls(mut self, paths: &'static [&'static str]) -> Self {
+        self.long_polls = paths;
         self
     }
 

@@ -246,8 +246,14 @@ impl Server {
     /// Serves requests, and returns the reason to close the connection.
     async fn serve_session(&self, session: &mut Session) -> BoxError {
         let displaced = OptionFuture::from(session.bank.as_ref().map(|bank| bank.add_connection()));
+        let peers = self.identity.get_peers();
+        self.connections
+            .reserve_files(peers.count_node_connections());
         let add_entry = |_| self.connections.add_connection(session.activity.clone());
         let mut entry = session.bank.as_ref().map(add_entry);
+        if let Some(shortage) = self.connections.evict_excess() {
+            *peers.file_shortage.lock() = Some(shortage);
+        }
         let evicted = OptionFuture::from(entry.as_mut().map(|entry| &mut entry.evicted));
         let validity = session.certificate_expiry.duration_since(SystemTime::now());
         let ping_pong = session.connection.ping_pong().expect("taken once");
@@ -286,7 +292,8 @@ impl Server {
                         bank: session.bank.clone(),
                     };
                     let call = (route.handler)(caller, reader, responder);
-                    let active_call = session.activity.start_call();
+                    let is_urgent = !self.router.long_polls.contains(&route.path);
+                    let active_call = session.activity.accept_call(is_urgent);
                     tokio::spawn(permit.attach_to(async move {
                         call.await;
                         drop(active_call);

@@ -1,7 +1,9 @@
 //! Socket options and process limits.
 
-use std::{io, net::SocketAddr, os::fd::OwnedFd, sync::Arc};
+use std::{io, net::SocketAddr, sync::Arc, time::Duration};
 
+use proofgate_core::timeouts::STALL_TIMEOUT;
+use socket2::{SockRef, Socket, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::{
@@ -54,6 +56,50 @@ pub fn tune_socket(socket: &TcpStream) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     open_receive_window(socket);
     Ok(())
+}
+
+/// Probes the peer of a socket until it is dropped. A client whose ClientHello was acknowledged sends nothing else, so
+/// without a probe it would get no reset from a host that has restarted.
+pub(crate) struct HandshakeKeepalive {
+    socket: Socket,
+    /// The idle time and the interval of the system.
+    defaults: (Duration, Duration),
+}
+
+impl HandshakeKeepalive {
+    pub fn start(socket: &TcpStream) -> io::Result<Self> {
+        let socket = SockRef::from(socket).try_clone()?;
+        let defaults = (
+            socket.tcp_keepalive_time()?,
+            socket.tcp_keepalive_interval()?,
+        );
+        let keepalive = Self { socket, defaults };
+        keepalive.set_times((STALL_TIMEOUT, STALL_TIMEOUT))?;
+        Ok(keepalive)
+    }
+
+    /// Returns whether the socket has sent bytes and the peer's kernel has acknowledged all, if that can be known.
+    pub fn is_acknowledged(&self) -> bool {
+        #[cfg(target_os = "linux")]
+        {
+            // The SYN counts as one byte.
+            let info = read_tcp_info(&self.socket);
+            info.tcpi_bytes_acked > 1 && info.tcpi_unacked == 0
+        }
+        #[cfg(not(target_os = "linux"))]
+        false
+    }
+
+    fn set_times(&self, (time, interval): (Duration, Duration)) -> io::Result<()> {
+        (self.socket)
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(time).with_interval(interval))
+    }
+}
+
+impl Drop for HandshakeKeepalive {
+    fn drop(&mut self) {
+        _ = self.set_times(self.defaults);
+    }
 }
 
 /// Returns whether this process may select BBR, without which packet loss limits the rate of a distant sender.
@@ -115,18 +161,6 @@ fn read_tcp_info(socket: &impl std::os::fd::AsRawFd) -> libc::tcp_info {
         );
         info
     }
-}
-
-/// Returns whether `socket` has sent bytes and the peer's kernel has acknowledged all, if that can be known.
-pub(crate) fn is_acknowledged(socket: &OwnedFd) -> bool {
-    #[cfg(target_os = "linux")]
-    {
-        // The SYN counts as one byte.
-        let info = read_tcp_info(socket);
-        info.tcpi_bytes_acked > 1 && info.tcpi_unacked == 0
-    }
-    #[cfg(not(target_os = "linux"))]
-    false
 }
 
 /// Returns how many bytes the peer of `socket` has acknowledged, and how many were sent again.

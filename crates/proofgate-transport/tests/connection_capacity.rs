@@ -16,7 +16,13 @@ const FILE_LIMIT: u64 = 258;
 async fn full_server_evicts_an_idle_bank_before_a_busy_one_and_never_a_node() {
     let (soft_limit, hard_limit) = Resource::NOFILE.get().unwrap();
     Resource::NOFILE.set(FILE_LIMIT, hard_limit).unwrap();
-    let (consortium, server) = start_default_server();
+    let consortium = Consortium::new();
+    let identity = consortium.issue_identity(SERVER);
+    let server = start_server(
+        identity.clone(),
+        ([127, 0, 0, 1], 0).into(),
+        Default::default(),
+    );
     Resource::NOFILE.set(soft_limit, hard_limit).unwrap();
     server.state.is_gate_closed.send_replace(true);
     let create_bank = |id| consortium.create_client(Principal::new(Role::Bank, id));
@@ -35,11 +41,13 @@ async fn full_server_evicts_an_idle_bank_before_a_busy_one_and_never_a_node() {
     }
     let second_call = start_call(create_bank(10));
     server.state.wait_for_running_handlers(3).await;
-    assert!(!first_call.is_finished());
+    let find_shortage = || identity.get_peers().find_file_shortage();
+    assert!(!first_call.is_finished() && find_shortage().is_none());
 
     server.call(&create_bank(11), GetPeer()).await.unwrap();
     let status = first_call.await.unwrap().unwrap_err();
     assert_eq!(status.code(), Code::Unavailable, "{status}");
+    assert_eq!(find_shortage().unwrap().file_limit as u64, FILE_LIMIT);
     server.state.is_gate_closed.send_replace(false);
     node_call.await.unwrap().unwrap();
     second_call.await.unwrap().unwrap();

@@ -6,6 +6,7 @@ use super::{
     ClusterHealth, FlushReply, NodeHealth, RoundAlarm, RoundWait,
     body_wait::{BodyWait, Interval},
     deadline::{DeadlineGuard, find_missing_headers, list_coordinators},
+    delivery_wait::DeliveryWait,
 };
 use crate::{
     Principal, SubmissionId,
@@ -32,6 +33,7 @@ pub struct RoundDriver {
     /// The tick that reaches the deadline, while the coordinators flush their headers.
     deadline_tick: Option<Tick>,
     deadline: DeadlineGuard,
+    delivery: DeliveryWait,
     bodies: BodyWait,
     /// Whether `bodies` has been evaluated since the latest tick.
     are_bodies_evaluated: bool,
@@ -84,6 +86,7 @@ impl RoundDriver {
             earliest_deadline: Duration::ZERO,
             deadline_tick: None,
             deadline: DeadlineGuard::default(),
+            delivery: DeliveryWait::default(),
             bodies: BodyWait::default(),
             are_bodies_evaluated: false,
             progress: None,
@@ -125,9 +128,10 @@ impl RoundDriver {
         if let (DriverEvent::Flushed(replies), Some(tick)) = (event, self.deadline_tick.take()) {
             let cause = self.deadline.evaluate_flush(round, health, &replies, now);
             let is_held = cause == Some(ExtensionCause::Overload) && self.hold_deadline(round, now);
+            let awaits_headers =
+                find_missing_headers(round).is_some() || self.delivery.has_delayed_bank(round);
             let tick = Tick {
-                extension_cause: (find_missing_headers(round).map(|_| ExtensionCause::Overload))
-                    .or(cause),
+                extension_cause: awaits_headers.then_some(ExtensionCause::Overload).or(cause),
                 ..tick
             };
             // If the tick extends the round, the deadline that follows it is ignored.
@@ -226,9 +230,13 @@ impl RoundDriver {
             .advance(round, health, interval, &mut self.alarms);
         self.are_bodies_evaluated = false;
         self.is_service_slow = interval.is_outage || interval.is_late || interval.is_overloaded;
+        let is_delivering =
+            round.phase == Phase::Open && self.delivery.observe_downloads(round, health, elapsed);
         self.detect_stall(round, health, interval);
         let extension_cause = if is_new_term || has_seen_outage {
             Some(ExtensionCause::NewTerm)
+        } else if is_delivering {
+            Some(ExtensionCause::SlowDelivery)
         } else {
             // Once the missing headers arrive, the other banks get a whole recovery window.
             let is_held =
@@ -251,7 +259,9 @@ impl RoundDriver {
                 extension_ms,
                 lacks_cpu: health.list_live_nodes().any(|it| it.has_late_threads),
             });
-            let alarm = overload.or(find_missing_headers(round));
+            let delivery = (self.delivery.has_delayed_bank(round))
+                .then_some(RoundAlarm::SlowDelivery { extension_ms });
+            let alarm = overload.or(delivery).or(find_missing_headers(round));
             if let Some(alarm) = alarm.filter(|_| is_long && !self.has_reported_extension) {
                 self.has_reported_extension = true;
                 self.alarms.push(alarm);

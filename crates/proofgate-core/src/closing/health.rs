@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::{
-    Principal, Role, SubmissionId,
+    BankId, Principal, Role, SubmissionId,
     detector::{Capabilities, Cause, Health, is_node_unknown},
     timeouts::{NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
 };
@@ -48,6 +48,8 @@ pub struct NodeHealth {
     pub completed_upload_count: u64,
     /// The latest poll that this coordinator has received for each missing body.
     pub bank_polls: Vec<BankPoll>,
+    /// The banks that download a model of the round's task from the node, or a step toward one.
+    pub downloading_banks: Vec<BankId>,
 }
 
 /// A bank's request to log its header, or for the outcome. It shows that the bank is up.

@@ -6,6 +6,7 @@
 mod body_wait;
 mod clock_check;
 mod deadline;
+mod delivery_wait;
 mod driver;
 mod health;
 mod lease;

@@ -101,6 +101,11 @@ pub enum RoundAlarm {
         /// Whether headers wait for the coordinators' threads, and not for the log.
         lacks_cpu: bool,
     },
+    /// The deadline has been extended as long, since banks have waited for the model.
+    SlowDelivery {
+        /// The sum of the extensions.
+        extension_ms: u64,
+    },
     /// The deadline has been extended as long, since too few banks have sent a header.
     HeadersMissing {
         /// The number of headers in the log.
@@ -139,7 +144,9 @@ impl RoundAlarm {
     pub fn get_kind(&self) -> &'static str {
         match self {
             Self::SlowCoordinator { .. } => "slow_coordinator",
-            Self::DeadlineExtended { .. } | Self::HeadersMissing { .. } => "deadline_extended",
+            Self::DeadlineExtended { .. }
+            | Self::SlowDelivery { .. }
+            | Self::HeadersMissing { .. } => "deadline_extended",
             Self::BodiesLost { .. } => "bodies_lost",
             Self::UploadsSilent { .. } => "uploads_silent",
             Self::Stalled { .. } | Self::NotOpening { .. } => "round_stalled",
@@ -268,6 +275,10 @@ impl fmt::Display for RoundAlarm {
                 formatter,
                 "an overload of the coordinators has extended the deadline by {extension_ms} ms; headers wait for a saturated resource, the {} of these nodes",
                 if *lacks_cpu { "CPUs" } else { "disks or links" }
+            ),
+            Self::SlowDelivery { extension_ms } => write!(
+                formatter,
+                "the delivery of the model has extended the deadline by {extension_ms} ms; many banks have waited for their downloads, so check the links of the nodes that serve them"
             ),
             Self::HeadersMissing {
                 header_count,

@@ -47,6 +47,9 @@ pub enum Cause {
     /// Copies or test transfers to or from it are late.
     #[strum(to_string = "slow transfers")]
     SlowTransfers,
+    /// Its storage keeps it from taking the bodies of some tasks, but not of all.
+    #[strum(to_string = "full or failing storage for some tasks")]
+    PartlyFailingStorage,
 }
 
 /// The health of one node for each kind of work.
@@ -126,6 +129,7 @@ impl Capabilities {
             Cause::UnreadableBodies => [healthy, degraded, down],
             Cause::SlowDisk | Cause::LateAnswers => [degraded, degraded, degraded],
             Cause::SlowTransfers => [healthy, degraded, degraded],
+            Cause::PartlyFailingStorage => [healthy, degraded, healthy],
         };
         Self {
             voting: self.voting.combine(voting),

@@ -151,7 +151,8 @@ impl ResumableUpload {
         let Some(watchdog) = &self.watchdog else {
             let has_silent = self.targets.iter().any(|it| it.is_silent);
             let is_usable = |it: &Target| it.failure.is_none() && (has_silent || !it.is_fallback);
-            let best = self.find_best(is_usable, |it| (it.is_silent, it.is_slow));
+            let rank = self.rank_targets(coordinator);
+            let best = self.find_best(is_usable, |it| (it.is_silent, it.is_slow, rank(it)));
             return best.map_or(UploadStep::Fail, |index| self.start_call(index, now));
         };
         let (health, stalls_at) = (watchdog.get_health(now), watchdog.get_stall_time());
@@ -172,31 +173,34 @@ impl ResumableUpload {
             }
             return UploadStep::Wait(Some(time));
         }
-        let silent_count = (self.targets.iter())
-            .filter(|it| it.is_silent || it.query.is_some())
-            .count();
+        let silent_count = self.list_silent().count();
+        // The error of a coordinator shows that the bank reaches them.
+        let is_failed_coordinator = |it: &Target| it.is_coordinator() && it.failure.is_some();
+        let reaches_coordinators = self.targets.iter().any(is_failed_coordinator);
         let get_query_time = |it: &Target| {
             let retry_at = it.retry.map_or(now, |it| it.1);
-            match self.may_have_more(it) {
+            match self.may_have_more(it) || it.failure.is_some() {
                 _ if it.query.is_some() || !self.is_candidate(it, health) => None,
                 true => Some(retry_at),
                 false => {
                     // So many silent nodes mean an overload or an outage, and each query costs a handshake.
                     let doubling_count = silent_count.saturating_sub(FALLBACK_INDEX) as u32;
-                    let delay = RETRY_BACKOFF
-                        .compute_delay(doubling_count * u32::from(it.node != coordinator));
+                    let is_reachable =
+                        it.node == coordinator || (it.is_coordinator() && reaches_coordinators);
+                    let delay =
+                        RETRY_BACKOFF.compute_delay(doubling_count * u32::from(!is_reachable));
                     Some(retry_at.max(self.queried_at.map_or(now, |time| time + delay)))
                 }
             }
         };
         let is_due = |it: &Target| get_query_time(it).is_some_and(|time| time <= now);
-        let is_postponed = |it: &Target| silent_count < FALLBACK_INDEX || it.node != coordinator;
-        if let Some(index) = self.find_best(is_due, |it| (it.is_slow, is_postponed(it))) {
+        let rank = self.rank_targets(coordinator);
+        if let Some(index) = self.find_best(is_due, |it| (it.is_slow, rank(it))) {
             return self.start_query(index, now);
         }
         times.extend(self.targets.iter().filter_map(get_query_time));
         let is_untried = |it: &Target| it.failure.is_none() && get_query_time(it).is_some();
-        // A node that has answered with an error may have recovered, which a new attempt finds out.
+        // The placement may have changed, which a new attempt finds out.
         if is_stalled
             && !self.targets.iter().any(is_untried)
             && self.targets.iter().any(|it| it.failure.is_some())
@@ -209,6 +213,25 @@ impl ResumableUpload {
         UploadStep::Wait(times.into_iter().filter(|&time| now < time).min())
     }
 
+    fn list_silent(&self) -> impl Iterator<Item = &Target> {
+        let is_silent = |it: &&Target| it.is_silent || (it.query.is_some() && it.failure.is_none());
+        self.targets.iter().filter(is_silent)
+    }
+
+    /// Returns the order of the targets after [`FALLBACK_INDEX`] silent ones: `coordinator`, the holders, and then the role of which
+    /// fewer nodes are silent. A bank may reach no node of one role.
+    fn rank_targets(&self, coordinator: Principal) -> impl Fn(&Target) -> (bool, usize) + use<> {
+        let roles = Vec::from_iter(self.list_silent().map(|it| it.node.role));
+        move |target| match roles.len() < FALLBACK_INDEX {
+            true => (false, 0),
+            false => {
+                let silent = (roles.iter())
+                    .filter(|&&role| role == target.node.role && target.held_bytes == 0);
+                (target.node != coordinator, silent.count())
+            }
+        }
+    }
+
     /// Returns whether the upload would move to `target` if that answered.
     fn is_candidate(&self, target: &Target, health: CallHealth) -> bool {
         if target.node == self.targets[self.current].node {
@@ -217,6 +240,7 @@ impl ResumableUpload {
         // An answer would be outdated by the end of the wait.
         let is_waiting = self.awaits_turn && health == CallHealth::Waiting;
         (self.may_have_more(target) && !is_waiting)
+            || (health == CallHealth::Stalled && target.failure == Some(UploadFailure::Unavailable))
             || target.failure.is_none()
                 && match health {
                     CallHealth::Progressing => false,
@@ -316,7 +340,7 @@ impl ResumableUpload {
     }
 
     fn start_query(&mut self, index: usize, now: Instant) -> UploadStep {
-        if !self.may_have_more(&self.targets[index]) {
+        if !self.may_have_more(&self.targets[index]) && self.targets[index].failure.is_none() {
             self.queried_at = Some(now);
             for target in &mut self.targets {
                 target.is_silent |= matches!(target.query, Some(Query::Sent(_)));
@@ -507,6 +531,10 @@ impl ResumableUpload {
 }
 
 impl Target {
+    fn is_coordinator(&self) -> bool {
+        self.node.role == Role::Coordinator
+    }
+
     fn delay_retry(&mut self, now: Instant) {
         let count = self.retry.map_or(0, |it| it.0);
         self.retry = Some((count + 1, now + RETRY_BACKOFF.compute_delay(count)));

@@ -36,6 +36,8 @@ pub enum ExtensionCause {
     SlowCoordinator,
     /// A minority that is not known to be down did not answer at the deadline.
     UnreachableCoordinator,
+    /// Many banks are still downloading the model.
+    SlowDelivery,
 }
 
 /// The time of one round.
@@ -107,6 +109,8 @@ impl RoundClock {
             // coordinator, and earlier extensions count toward that time.
             SlowCoordinator => window_ms.saturating_sub(self.extension_ms).min(half_ms),
             UnreachableCoordinator => half_ms.saturating_sub(self.extension_ms),
+            // These banks have yet to train.
+            SlowDelivery => window_ms.max(self.duration_ms / 2),
         }
     }
 

@@ -275,6 +275,7 @@ fn draw_round_command(round: &Round, generator: &mut Generator) -> RoundCommand 
         Overload,
         SlowCoordinator,
         UnreachableCoordinator,
+        SlowDelivery,
     ];
     let fold = draw_fold(round.ledger.get_accepted_count(), generator);
     match generator.0.random_range(0..6) {

@@ -31,6 +31,7 @@ mod rounds;
 mod salvage;
 mod signatures;
 mod signer;
+mod slow_delivery;
 mod snapshots;
 mod statistics;
 #[path = "../support/mod.rs"]

@@ -21,6 +21,7 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         closed_uploads: Vec::new(),
         completed_upload_count: 0,
         bank_polls: Vec::new(),
+        downloading_banks: Vec::new(),
     };
     ClusterHealth {
         timeouts: Timeouts::from_round_trip_ms(0),

@@ -3,6 +3,9 @@
 //! Near the limit, blocks are spilled in the background. At the limit, settled bodies are dropped, so a transfer waits
 //! for the disk only if bodies that the round needs fill the memory.
 //!
+//! While spills fail, a transfer starts only if its whole body fits, since partial bodies cannot be folded and so would
+//! never leave. Neither can a body without its copy, so copies go first, and banks' transfers get half of the memory.
+//!
 //! Spills are direct writes, one at a time, and are never synced. So the disk has no backlog of dirty pages, and
 //! another file's sync waits for one write at most.
 
@@ -13,22 +16,27 @@ use std::{
     os::unix::fs::OpenOptionsExt,
     sync::{
         Arc, Weak,
-        atomic::{AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
     },
 };
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use proofgate_core::flow::{BLOCK_BYTES, STATUS_INTERVAL};
+use proofgate_core::{
+    Body,
+    flow::{BLOCK_BYTES, STATUS_INTERVAL},
+};
+use proofgate_proof::RoundContext;
 use proofgate_transport::Status;
 use tokio::{
-    sync::Notify,
+    sync::{MutexGuard, Notify},
     time::{sleep, timeout},
 };
 
-use super::{record::Record, resources::Resources};
+use super::{Origin, budget::PREEMPTION_INTERVAL, record::Record, resources::Resources};
 use crate::{
     disk::{DISK_HANG_TIMEOUT, WriteHealth},
+    pages::count_page_bytes,
     run_blocking,
 };
 
@@ -46,6 +54,30 @@ pub(super) struct Evictor {
     pub health: WriteHealth,
     pub spilled_bytes: AtomicU64,
     pub dropped_count: AtomicU64,
+    /// The blocks of the write in progress, which a hung disk keeps in memory.
+    writing_bytes: AtomicUsize,
+    /// Held by the first upload of a bank, and the first copy, that waits until its body fits.
+    bank_turn: tokio::sync::Mutex<()>,
+    copy_turn: tokio::sync::Mutex<()>,
+}
+
+/// The memory that a transfer takes by the end of its body.
+#[derive(Clone, Copy)]
+pub(super) struct Claim {
+    pub origin: Origin,
+    pub byte_count: usize,
+}
+
+impl Claim {
+    /// Returns the blocks of a body of `context`, and its digester.
+    pub fn count_bytes(context: &RoundContext) -> usize {
+        count_page_bytes(Body::get_length(&context.parameters))
+            + Body::get_proof_end(&context.parameters)
+    }
+}
+
+pub(super) fn create_full_error() -> Status {
+    Status::unavailable("the memory for bodies is full, and the disk fails")
 }
 
 impl Evictor {
@@ -57,6 +89,9 @@ impl Evictor {
             health: WriteHealth::default(),
             spilled_bytes: AtomicU64::default(),
             dropped_count: AtomicU64::default(),
+            writing_bytes: AtomicUsize::default(),
+            bank_turn: Default::default(),
+            copy_turn: Default::default(),
         })
     }
 
@@ -68,14 +103,71 @@ impl Evictor {
         records.push(Arc::downgrade(record));
     }
 
-    pub fn is_near_limit(&self) -> bool {
+    fn is_near_limit(&self) -> bool {
         let [used_bytes, _, limit_bytes] = self.resources.pool.get_usage();
         used_bytes >= limit_bytes - limit_bytes / HEADROOM_DIVISOR
     }
 
-    /// Returns whether the memory is nearly full, and no body can leave it.
-    pub fn is_full(&self) -> bool {
-        self.health.is_failing() && self.is_near_limit() && self.find_droppable().is_none()
+    pub fn is_spilling(&self) -> bool {
+        self.is_near_limit() || self.health.is_failing()
+    }
+
+    /// Returns whether spills fail, and the whole bodies that are still needed leave no `byte_count` bytes.
+    pub fn is_full(&self, byte_count: usize) -> bool {
+        let limit_bytes = self.resources.pool.get_usage()[2];
+        self.health.is_failing() && self.count_needed_bytes() + byte_count > limit_bytes
+    }
+
+    fn count_needed_bytes(&self) -> usize {
+        let needed = (self.list_records())
+            .filter(|it| it.is_stored() && !it.is_settled() && it.claim.lock().is_none());
+        needed.map(|it| it.count_resident_bytes()).sum::<usize>() + self.writing_bytes.load(Relaxed)
+    }
+
+    /// Returns whether a transfer waits until its body fits.
+    pub fn has_waiters(&self) -> bool {
+        self.bank_turn.try_lock().is_err() || self.copy_turn.try_lock().is_err()
+    }
+
+    /// Waits while spills fail and `claim` does not fit. The caller drops the result once its record has the claim.
+    pub async fn wait_for_space(&self, claim: Claim) -> Option<MutexGuard<'_, ()>> {
+        if !self.health.is_failing() {
+            return None;
+        }
+        let turn = match claim.origin {
+            Origin::Bank => self.bank_turn.lock().await,
+            Origin::Node => self.copy_turn.lock().await,
+        };
+        while self.health.is_failing() && !self.is_full(claim.byte_count) && !self.has_space(claim)
+        {
+            sleep(PREEMPTION_INTERVAL).await;
+        }
+        Some(turn)
+    }
+
+    fn has_space(&self, claim: Claim) -> bool {
+        let (mut bank_bytes, mut total_bytes) = (0, self.count_needed_bytes());
+        let records = self.list_records().filter(|it| !it.is_discarded());
+        for other in records.filter_map(|it| *it.claim.lock()) {
+            bank_bytes += other.byte_count * usize::from(other.origin == Origin::Bank);
+            total_bytes += other.byte_count;
+        }
+        let limit_bytes = self.resources.pool.get_usage()[2];
+        let has_share = bank_bytes == 0 || bank_bytes + claim.byte_count <= limit_bytes / 2;
+        total_bytes + claim.byte_count <= limit_bytes
+            && (claim.origin == Origin::Node || (has_share && self.copy_turn.try_lock().is_ok()))
+    }
+
+    /// Returns the partial body whose loss costs least: an interrupted one, or else the shortest from a bank. The loss of a
+    /// copy would leave its original without use.
+    fn find_excess_partial(&self) -> Option<Arc<Record>> {
+        let partial = self.list_records().filter(|it| {
+            !it.is_stored() && (it.count_resident_bytes() > 0 || it.idle_assembler.lock().is_some())
+        });
+        partial.min_by_key(|it| {
+            let is_copy = it.claim.lock().map(|claim| claim.origin == Origin::Node);
+            (is_copy, it.count_written_bytes())
+        })
     }
 
     /// Returns the newest settled body in memory. The oldest is being spilled.
@@ -103,9 +195,14 @@ impl Evictor {
                     continue;
                 }
                 if self.health.is_failing() {
-                    return Err(Status::unavailable(
-                        "the memory for bodies is full, and the disk fails",
-                    ));
+                    // More transfers than fit have started before the failure.
+                    self.find_excess_partial()
+                        .inspect(|it| it.discard())
+                        .ok_or_else(create_full_error)?;
+                    match record.is_discarded() {
+                        true => return Err(create_full_error()),
+                        false => continue,
+                    }
                 }
                 // A body may be settled meanwhile, or the spill may begin to hang.
                 tokio::select! {
@@ -132,9 +229,10 @@ impl Evictor {
         }
     }
 
-    /// Spills the bodies that will be read last, if at all. A partial body first collects a whole write.
+    /// Spills the bodies that will be read last, if at all. A partial body first collects a whole write. Only a write
+    /// shows that a failing disk has recovered.
     fn spill_until_headroom(&self) -> io::Result<()> {
-        while self.is_near_limit() {
+        while self.is_spilling() {
             let resident = self
                 .list_records()
                 .map(|it| (it.find_resident_blocks(), it));
@@ -151,7 +249,10 @@ impl Evictor {
                 if blocks.is_empty() {
                     break;
                 }
-                (self.health).run_write(|| self.write_blocks(&record, first, &blocks))?;
+                (self.writing_bytes).store(blocks.iter().map(Bytes::len).sum(), Relaxed);
+                let result = (self.health).run_write(|| self.write_blocks(&record, first, &blocks));
+                self.writing_bytes.store(0, Relaxed);
+                result?;
                 for (index, pages) in (first..).zip(blocks) {
                     self.spilled_bytes.fetch_add(pages.len() as u64, Relaxed);
                     record.mark_spilled(index, pages);

@@ -20,6 +20,7 @@ use super::{
     budget::{BLOCK_TIMEOUT, MemoryRequest, PREEMPTION_INTERVAL, Reservation},
     digester::Mismatch,
     entry::{Entry, Origin},
+    eviction::{Claim, create_full_error},
     record::{Location, Record},
     round::RoundBodies,
     transfer::Transfer,
@@ -118,6 +119,11 @@ impl Receiver {
             proof_end: Body::get_proof_end(&bodies.context.parameters),
             body_length: bodies.get_body_length(),
         };
+        let claim = Claim {
+            origin,
+            byte_count: Claim::count_bytes(&bodies.context),
+        };
+        let _turn = bodies.evictor.wait_for_space(claim).await;
         let reservation = bodies.budget.reserve(request).await;
         // A small body is always sent whole.
         let record =
@@ -128,6 +134,7 @@ impl Receiver {
             let assembler = Assembler::new(&bodies.resources.pool, &bodies.context, header);
             (bodies.create_record(&entry, header), Box::new(assembler))
         });
+        *record.claim.lock() = Some(claim);
         let writer = Writer {
             bodies: bodies.clone(),
             record: record.clone(),
@@ -168,6 +175,9 @@ impl Receiver {
         };
         let (bodies, record) = (writer.bodies.clone(), self.record.clone());
         let (length, mut piece) = (bodies.get_body_length(), Bytes::new());
+        if bodies.evictor.is_full(Claim::count_bytes(&bodies.context)) {
+            return Err(create_full_error().into());
+        }
         let assembler = writer.assembler.as_mut().expect("the body is incomplete");
         credit.start_offset = assembler.offset as u64;
         let projection = loop {
@@ -268,7 +278,7 @@ impl Receiver {
             if newest_number != self.claim_number && !has_precedence {
                 return Err(Status::aborted("a newer upload of this body took over"));
             }
-            let idle_timeout = match budget.has_waiters() {
+            let idle_timeout = match budget.has_waiters() || bodies.evictor.has_waiters() {
                 true => CONTENDED_IDLE_TIMEOUT,
                 false => IDLE_TIMEOUT,
             };
@@ -309,6 +319,7 @@ impl Received {
 
 impl Drop for Writer {
     fn drop(&mut self) {
+        *self.record.claim.lock() = None;
         match self
             .assembler
             .take()

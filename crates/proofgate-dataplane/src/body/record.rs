@@ -19,8 +19,8 @@ use proofgate_core::{Header, Refusal, flow::BLOCK_BYTES};
 use proofgate_proof::Projection;
 use tokio::{sync::watch, time::Instant};
 
-use super::{assembler::Assembler, resources::Resources, sender::BodyReader};
-use crate::run_blocking;
+use super::{assembler::Assembler, eviction::Claim, resources::Resources, sender::BodyReader};
+use crate::{pages::count_page_bytes, run_blocking};
 
 /// The disk or the cached pages may be wrong only once.
 const MAX_READ_ATTEMPTS: usize = 3;
@@ -38,6 +38,8 @@ pub struct Record {
     pub(super) received_bytes: AtomicUsize,
     /// The state of an incomplete body between two transfers.
     pub(super) idle_assembler: Mutex<Option<Box<Assembler>>>,
+    /// The memory of the transfer that writes it.
+    pub(super) claim: Mutex<Option<Claim>>,
     /// Set once the body is whole and matches its header.
     pub(super) projection: OnceLock<Result<Projection, Refusal>>,
     /// Whether a fold holds the update or the submission is refused, so that only a recount could read the body.
@@ -72,6 +74,7 @@ impl Record {
             blocks: watch::Sender::new(Some(Vec::new())),
             received_bytes: AtomicUsize::default(),
             idle_assembler: Mutex::default(),
+            claim: Mutex::default(),
             projection: OnceLock::new(),
             is_settled: AtomicBool::default(),
         })
@@ -125,6 +128,16 @@ impl Record {
         let blocks = self.blocks.borrow();
         let blocks = blocks.as_deref().unwrap_or_default();
         blocks.partition_point(|it| matches!(it.location, Location::File(_)))..blocks.len()
+    }
+
+    /// Returns the memory of those blocks.
+    pub(super) fn count_resident_bytes(&self) -> usize {
+        let Range { start, end } = self.find_resident_blocks();
+        count_page_bytes(
+            self.length
+                .min(end * BLOCK_BYTES)
+                .saturating_sub(start * BLOCK_BYTES),
+        )
     }
 
     /// Returns the pages of block `index` if they are in memory.

@@ -17,7 +17,7 @@ use proofgate_transport::Status;
 
 use super::{
     budget::Budget,
-    eviction::Evictor,
+    eviction::{Claim, Evictor},
     proof_store::ProofStore,
     resources::{Resources, StoreObserver},
     round::RoundBodies,
@@ -206,7 +206,7 @@ impl BodyStore {
     /// Sets the limit of the bodies' memory.
     pub fn set_memory_limit(&self, limit_bytes: usize) {
         self.resources.pool.set_limit(limit_bytes);
-        if self.evictor.is_near_limit() {
+        if self.evictor.is_spilling() {
             self.evictor.pressure.notify_one();
         }
     }
@@ -230,14 +230,14 @@ impl BodyStore {
         }
     }
 
-    /// Returns whether the bodies' memory is near its limit, so that it matters which bodies are settled.
+    /// Returns whether the bodies' memory is near its limit or spills fail, so that it matters which bodies are settled.
     pub fn is_spilling(&self) -> bool {
-        self.evictor.is_near_limit()
+        self.evictor.is_spilling()
     }
 
-    /// Returns whether bodies that are still needed fill the memory, and spills fail or hang.
-    pub fn is_full(&self) -> bool {
-        self.evictor.is_full()
+    /// Returns whether bodies that are still needed leave no memory for one of `context`, and spills fail or hang.
+    pub fn is_full(&self, context: &RoundContext) -> bool {
+        self.evictor.is_full(Claim::count_bytes(context))
     }
 
     /// Returns whether a write of a spill or of proofs hangs.
@@ -260,9 +260,9 @@ impl BodyStore {
         self.resources.update_write_rate(0) as u32
     }
 
-    /// Returns whether transfers wait for working memory.
+    /// Returns whether transfers wait for memory.
     pub fn is_memory_exhausted(&self) -> bool {
-        self.budget.is_exhausted()
+        self.budget.is_exhausted() || self.evictor.has_waiters()
     }
 
     fn update_task<T>(&self, task: TaskId, update: impl FnOnce(&mut TaskBodies) -> T) -> T {

@@ -1,10 +1,12 @@
 //! Bodies beyond the memory limit, with a disk that works, hangs or is full.
 
-use std::sync::atomic::Ordering::SeqCst;
+use std::{sync::atomic::Ordering::SeqCst, time::Duration};
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use proofgate_core::Submission;
+use proofgate_dataplane::body::BLOCK_BYTES;
 use proofgate_transport::Code;
+use tokio::time::{sleep, timeout};
 
 use crate::fixture::*;
 
@@ -56,7 +58,7 @@ async fn hung_or_full_disk_stops_no_upload_until_needed_bodies_fill_the_memory()
         for submission in settled {
             fixture.upload(submission, &[&node]).await.unwrap();
             node.bodies.mark_settled(get_id(submission));
-            assert!(!node.store.is_full());
+            assert!(!node.store.is_full(&fixture.context));
         }
         for submission in &needed[..2] {
             fixture.upload(submission, &[&node]).await.unwrap();
@@ -69,7 +71,7 @@ async fn hung_or_full_disk_stops_no_upload_until_needed_bodies_fill_the_memory()
         assert_eq!(results[1].as_ref().unwrap_err().code(), Code::Unavailable);
         let usage = node.store.get_usage();
         assert_eq!((usage.dropped_count, usage.spilled_bytes), (6, 0));
-        assert!(node.store.is_full());
+        assert!(node.store.is_full(&fixture.context));
         assert_eq!(node.store.is_disk_hung(), is_hung);
         assert_eq!(node.faults.alarms.lock().contains(&"disk_error"), !is_hung);
         assert!(node.read_whole(&needed[0]).unwrap() == needed[0].body);
@@ -93,4 +95,43 @@ async fn interrupted_uploads_stay_within_the_limit() {
     wait_until(|| node.store.get_usage().used_bytes <= limit_bytes).await;
     let held_counts = (submissions.each_ref()).map(|it| node.bodies.count_held_bytes(get_id(it)));
     assert_eq!((held_counts[0], held_counts[19]), (0, 20));
+}
+
+/// Two nodes copy to a third. Each body is settled once it has both copies, as after a fold.
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_uploads_complete_although_their_partial_bodies_exceed_the_memory_and_the_disk_is_full()
+ {
+    let fixture = Fixture::new(LARGE_DIMENSION);
+    let (partner, submissions) = start_small_node(&fixture).await;
+    let node = fixture.start_node(AMPLE_MEMORY_BYTES, Some(&partner)).await;
+    (node.store).set_memory_limit(partner.store.get_usage().limit_bytes);
+    for holder in [&node, &partner] {
+        holder.faults.reserved_bytes.store(u64::MAX, SeqCst);
+    }
+    let bodies = (submissions.each_ref()).map(|it| GatedBody::new(&it.body, 2 * BLOCK_BYTES));
+    let upload = async |(submission, body): (&Submission, &GatedBody)| {
+        // A bank sends nothing to a node that reports itself as full.
+        while node.store.is_full(&fixture.context)
+            || fixture
+                .upload_gated(submission, body, &[&node])
+                .await
+                .is_err()
+        {
+            sleep(Duration::from_millis(20)).await;
+        }
+        for holder in [&node, &partner] {
+            holder.bodies.mark_settled(get_id(submission));
+        }
+    };
+    let send_remainders = async {
+        wait_until(|| node.faults.alarms.lock().contains(&"disk_error")).await;
+        bodies
+            .iter()
+            .for_each(|it| _ = it.limit.send_replace(usize::MAX));
+    };
+    let uploads = join_all(submissions.iter().zip(&bodies).map(upload));
+    let (result, ()) = tokio::join!(timeout(Duration::from_secs(60), uploads), send_remainders);
+    result.expect("the uploads are stalled");
+    let sent_bytes: usize = bodies.iter().map(|it| it.sent_count.load(SeqCst)).sum();
+    assert!(sent_bytes < 3 * submissions.len() * submissions[0].body.len());
 }

@@ -191,7 +191,7 @@ async fn failed_deletion_is_repeated() {
     fs::create_dir(&path).unwrap();
     node.store.delete_ended(TASK, &retention).await;
     assert_eq!(*node.faults.alarms.lock(), ["disk_error"]);
-    assert!(!node.store.is_full());
+    assert!(!node.store.is_full(&fixture.context));
     fs::remove_dir(&path).unwrap();
     fs::write(&path, []).unwrap();
     node.store.delete_ended(TASK, &retention).await;

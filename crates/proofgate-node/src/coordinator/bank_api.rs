@@ -121,7 +121,7 @@ async fn get_round(api: Arc<BankApi>, peer: Peer, request: GetRound) -> Result<R
         current,
         latest_certificate: state.certificates.last().cloned(),
         upload_targets: (api.leader_connection.get_state().view)
-            .list_upload_targets_for(BankId(peer.principal.id)),
+            .list_upload_targets_for(state.get_task(), BankId(peer.principal.id)),
         sources,
     })
 }

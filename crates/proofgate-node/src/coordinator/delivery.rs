@@ -23,19 +23,29 @@ impl BankDelivery {
             .route_download(self, handle_subscription)
     }
 
+    /// Answers the `request` of `peer`, or fails with `not_found`.
     async fn answer_public_read(
         &self,
+        peer: Peer,
         request: ReadBlob,
-    ) -> Result<Option<DownloadChunks>, Status> {
-        let blob = request.get_blob();
+        not_found: impl FnOnce() -> Status,
+    ) -> Result<DownloadChunks, Status> {
+        let (task, blob) = (self.node.consortium.get_task_id(), request.get_blob());
         if !self.distributor.is_public(blob) {
-            return Ok(None);
+            return Err(not_found());
         }
-        if let Some(chunks) = self.blobs.answer_read(request.clone()).await {
-            return Ok(Some(chunks));
-        }
-        self.distributor.load_current_blob(blob).await?;
-        Ok(self.blobs.answer_read(request).await)
+        let open = async {
+            if let Some(chunks) = self.blobs.answer_read(request.clone()).await {
+                return Ok(chunks);
+            }
+            self.distributor.load_current_blob(blob).await?;
+            self.blobs.answer_read(request).await.ok_or_else(not_found)
+        };
+        (self
+            .node
+            .bank_downloads
+            .track_download((task, blob, peer), open))
+        .await
     }
 }
 
@@ -48,32 +58,34 @@ async fn handle_read(
     delivery.blobs.load.admit_read(&request)?;
     let (blob, role) = (request.get_blob(), peer.principal.role);
     let is_supplied = role == Role::Ingest && delivery.distributor.is_supplied(blob);
-    let chunks = if role == Role::Coordinator || is_supplied {
-        // A peer gets only what is here, or two coordinators could wait for each other.
-        delivery.blobs.answer_read(request).await
-    } else {
-        let applied = &delivery.round_reads.replica.applied;
-        let is_withheld = || super::promotions::is_withheld(&applied.read(), peer.principal, blob);
-        if !delivery.distributor.is_public(blob) || is_withheld() {
-            delivery.round_reads.catch_up().await?;
-        }
-        match is_withheld() {
-            true => None,
-            false => delivery.answer_public_read(request).await?,
-        }
-    };
     let not_found = || {
         Status::not_found(format!(
             "coordinator {} does not serve blob {}",
             delivery.node.principal.id, blob.hash
         ))
     };
-    Ok(((), chunks.ok_or_else(not_found)?))
+    let chunks = if role == Role::Coordinator || is_supplied {
+        // A peer gets only what is here, or two coordinators could wait for each other.
+        (delivery.blobs.answer_read(request).await).ok_or_else(not_found)?
+    } else {
+        let applied = &delivery.round_reads.replica.applied;
+        let is_withheld = || super::promotions::is_withheld(&applied.read(), peer.principal, blob);
+        if !delivery.distributor.is_public(blob) || is_withheld() {
+            delivery.round_reads.catch_up().await?;
+        }
+        if is_withheld() {
+            return Err(not_found());
+        }
+        delivery
+            .answer_public_read(peer, request, not_found)
+            .await?
+    };
+    Ok(((), chunks))
 }
 
 async fn handle_subscription(
     delivery: Arc<BankDelivery>,
-    _: Peer,
+    peer: Peer,
     request: SubscribeToResult,
 ) -> Result<(Arc<Endorsed<Certificate>>, DownloadChunks), Status> {
     delivery
@@ -93,8 +105,8 @@ async fn handle_subscription(
         .ok_or_else(not_found)?;
     let chunks = match request.select_blob(&certificate.statement) {
         Some(blob) => {
-            let read = delivery.answer_public_read(ReadBlob::Chunks(blob, 0..usize::MAX));
-            read.await?.ok_or_else(not_found)?
+            let read = ReadBlob::Chunks(blob, 0..usize::MAX);
+            delivery.answer_public_read(peer, read, not_found).await?
         }
         None => std::iter::empty().into(),
     };

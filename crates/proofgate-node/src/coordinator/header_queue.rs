@@ -9,6 +9,7 @@ use tokio::{
 };
 
 use crate::{
+    node::Node,
     recent_event::RecentEvent,
     rpc::FlushHeaders,
     scheduling_probe::{BankRuntimeProbes, OVERLOAD_WINDOW},
@@ -18,6 +19,7 @@ use crate::{
 const MAX_PROPOSED_HEADER_COUNT: usize = 256;
 
 pub(super) struct HeaderQueue {
+    node: Arc<Node>,
     turns: Semaphore,
     /// Held shared by each header, so that taking it exclusively flushes them all.
     in_flight: RwLock<()>,
@@ -33,18 +35,17 @@ pub(super) struct QueuedHeader<'a> {
     _turn: SemaphorePermit<'a>,
 }
 
-impl Default for HeaderQueue {
-    fn default() -> Self {
+impl HeaderQueue {
+    pub fn new(node: &Arc<Node>) -> Self {
         Self {
+            node: node.clone(),
             turns: Semaphore::new(MAX_PROPOSED_HEADER_COUNT),
             in_flight: RwLock::default(),
             last_slow_header: RecentEvent::default(),
             probes: BankRuntimeProbes::default(),
         }
     }
-}
 
-impl HeaderQueue {
     pub async fn enqueue_header(&self) -> QueuedHeader<'_> {
         QueuedHeader {
             queue: self,
@@ -61,7 +62,9 @@ impl HeaderQueue {
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.last_slow_header.is_within(OVERLOAD_WINDOW) || self.probes.is_overloaded()
+        self.node.check_file_limit()
+            || self.last_slow_header.is_within(OVERLOAD_WINDOW)
+            || self.probes.is_overloaded()
     }
 
     /// Waits until the headers received so far are in the log, and returns whether this coordinator is overloaded.

@@ -394,14 +394,14 @@ impl Intake {
         if !received.is_fresh() {
             return Err(to_retry("this coordinator does not reach the leader"));
         }
-        if !view.can_store_bodies() {
+        if !view.can_store_bodies(round.get_id().task) {
             return Err(to_retry(format!(
                 "{} ingest roles are up; a body needs {}, at two sites",
                 view.placement.ring.len(),
                 view.get_copy_count()
             )));
         }
-        let mut targets = view.list_upload_targets_for(attempt.id.bank);
+        let mut targets = view.list_upload_targets_for(round.get_id().task, attempt.id.bank);
         if Body::get_length(&round.to_context().parameters) <= EAGER_BYTES {
             // The bank is connected to this node, and a handshake costs more than a small body.
             targets.sort_by_key(|target| target.principal != self.node.principal);

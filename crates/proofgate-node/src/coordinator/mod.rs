@@ -116,7 +116,7 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     ingest.attach_replica(&replica);
     let signer = LocalSigner::from_replica(signer, node.clone(), &replica);
     let applied = replica.applied.clone();
-    let headers = Arc::new(HeaderQueue::default());
+    let headers = Arc::new(HeaderQueue::new(&node));
     let shared = Arc::new(SharedComponents {
         cluster: replica.clone(),
         leader_connection: leader_connection.clone(),

@@ -126,7 +126,7 @@ impl Relay {
 
     async fn handle_subscription(
         self: Arc<Self>,
-        _: Peer,
+        peer: Peer,
         request: SubscribeToResult,
     ) -> Result<(Arc<Endorsed<Certificate>>, DownloadChunks), Status> {
         let certificate = self.certificate.wait_for_round(request.round).await;
@@ -144,8 +144,14 @@ impl Relay {
         let chunks = match request.select_blob(&certificate.statement) {
             Some(blob) => {
                 let signers: Vec<_> = certificate.signatures.keys().map(|&id| id.into()).collect();
-                self.clone().fetch_blob(blob, &signers).await?;
-                self.answer_read(&ReadBlob::Chunks(blob, 0..usize::MAX))?
+                let open = async {
+                    self.clone().fetch_blob(blob, &signers).await?;
+                    self.answer_read(&ReadBlob::Chunks(blob, 0..usize::MAX))
+                };
+                let downloads = &self.node.bank_downloads;
+                downloads
+                    .track_download((self.task, blob, peer), open)
+                    .await?
             }
             None => std::iter::empty().into(),
         };
@@ -154,7 +160,7 @@ impl Relay {
 
     async fn handle_read(
         self: Arc<Self>,
-        _: Peer,
+        peer: Peer,
         request: ReadBlob,
     ) -> Result<((), DownloadChunks), Status> {
         self.load.admit_read(&request)?;
@@ -176,12 +182,21 @@ impl Relay {
                 blob.hash
             )));
         }
-        if self.is_current(blob) {
-            self.clone().fetch_blob(blob, &[]).await?;
-        } else if blob.length <= MAX_EARLIER_BLOB_BYTES && self.blobs.get(blob).is_none() {
-            self.fetch_earlier_blob(blob).await?;
-        }
-        Ok(((), self.answer_read(&request)?))
+        let open = async {
+            if self.is_current(blob) {
+                self.clone().fetch_blob(blob, &[]).await?;
+            } else if blob.length <= MAX_EARLIER_BLOB_BYTES && self.blobs.get(blob).is_none() {
+                self.fetch_earlier_blob(blob).await?;
+            }
+            self.answer_read(&request)
+        };
+        let downloads = &self.node.bank_downloads;
+        Ok((
+            (),
+            downloads
+                .track_download((self.task, blob, peer), open)
+                .await?,
+        ))
     }
 
     fn answer_read(&self, request: &ReadBlob) -> Result<DownloadChunks, Status> {

@@ -109,6 +109,7 @@ mod tests {
             Arc::make_mut(&mut view.registry).extend([(principal, Registration { key, site })]);
             (view.placement.ring).extend((role == Role::Ingest).then_some((principal, site)));
             view.ingest.push(IngestView {
+                blocked_tasks: Vec::new(),
                 endpoint: Endpoint { principal, address },
                 incarnation: 0,
                 upload_count: 0,

@@ -11,13 +11,14 @@ use std::{
     time::Duration,
 };
 
-use proofgate_core::{Body, state::ClusterState, timeouts::COMMIT_TIMEOUT};
+use proofgate_core::{Body, TaskId, state::ClusterState, timeouts::COMMIT_TIMEOUT};
 use proofgate_dataplane::body::StoreObserver;
 use tokio::time::sleep;
 
 use super::Ingest;
 use crate::{
     failpoint,
+    leader_connection::ReceivedView,
     monitor::{DiskSample, Monitor},
     node::run_blocking,
 };
@@ -107,14 +108,15 @@ impl Ingest {
         }
     }
 
-    /// Returns whether the disk keeps this node from taking bodies.
-    pub(super) fn is_disk_failing(&self) -> bool {
-        let rounds = &self.leader_connection.get_state().rounds;
-        let mut retaining = rounds.iter().filter(|(_, round)| round.retains_proofs);
-        self.store.is_full()
-            || retaining.any(|(&task, _)| {
-                self.disk_space.is_full() || self.store.open_proofs(task).is_disk_failing()
-            })
+    /// Lists the tasks whose round's bodies the disk keeps this node from taking.
+    pub(super) fn list_blocked_tasks(&self, state: &ReceivedView) -> Vec<TaskId> {
+        let blocked = state.rounds.iter().filter(|&(&task, round)| {
+            self.store.is_full(&round.context)
+                || (round.retains_proofs
+                    && (self.disk_space.is_full()
+                        || self.store.open_proofs(task).is_disk_failing()))
+        });
+        blocked.map(|(&task, _)| task).collect()
     }
 
     async fn report_hung_writes(&self) -> Infallible {
@@ -135,7 +137,7 @@ impl Ingest {
                 (rounds.values()).map(|it| Body::get_length(&it.context.parameters) as u64);
             body_bytes = lengths.max().unwrap_or(body_bytes);
             let needed_bytes =
-                (self.replica.get()).map(|it| estimate_round_bytes(&it.applied.read()));
+                (self.replica.get()).map(|it| estimate_round_bytes(&it.applied.read_cluster()));
             let (space, directory) = (
                 self.disk_space.clone(),
                 self.node.config.data_directory.clone(),
@@ -149,12 +151,17 @@ impl Ingest {
     }
 }
 
-/// Returns the space that a coordinator needs for one round, without bodies.
-fn estimate_round_bytes(state: &ClusterState) -> u64 {
-    let dimension = state.model.map_or(0, |(_, dimension)| dimension);
-    BASE_RESERVE_BYTES
-        + state.roster.banks.len() as u64 * RESERVE_BYTES_PER_BANK
-        + dimension * RESERVE_BYTES_PER_COORDINATE
+/// Returns the space that a coordinator needs for one round of each task, without bodies. A paused task may resume.
+fn estimate_round_bytes(cluster: &ClusterState) -> u64 {
+    let estimate_task = |task: &ClusterState| {
+        let next_dimension = task.find_pending_replacement().map(|it| it.0.dimension);
+        let dimension = task.model.map(|it| it.1).max(next_dimension).unwrap_or(0);
+        BASE_RESERVE_BYTES
+            + task.roster.banks.len() as u64 * RESERVE_BYTES_PER_BANK
+            + dimension * RESERVE_BYTES_PER_COORDINATE
+    };
+    let tasks = cluster.list_tasks().filter(|task| !task.has_ended());
+    tasks.map(estimate_task).sum()
 }
 
 fn count_file_bytes(directory: &Path) -> u64 {

@@ -58,6 +58,7 @@ use self::{
     upload_turns::TurnTable,
 };
 use crate::{
+    bank_downloads::group_by_task,
     claim_client::ClaimClient,
     files::{prepare_directory, retry_while_full},
     leader_connection::LeaderConnection,
@@ -84,11 +85,13 @@ pub async fn run_ingest(config_path: &Path) -> anyhow::Result<()> {
         .add_routes(probes.add_tasks(Router::new()))
         .route_tasks(&task_routers);
     tasks.spawn(task_routes::serve_tasks(ingest.clone(), task_routers));
-    tasks.spawn(
-        leader_connection
-            .clone()
-            .send_heartbeats(move || (Some(ingest.get_load()), probes.is_overloaded())),
-    );
+    tasks.spawn(leader_connection.clone().send_heartbeats(move || {
+        let lacks_files = ingest.node.check_file_limit();
+        (
+            Some(ingest.get_load()),
+            probes.is_overloaded() || lacks_files,
+        )
+    }));
     tasks.spawn_fallible(leader_connection.clone().watch_own_revocation());
     let connection = leader_connection.clone();
     let router =
@@ -218,6 +221,11 @@ impl Ingest {
         let received = self.leader_connection.get_state();
         let closed =
             (self.last_bytes).list_closed(&uploads, |it| received.find_round(it).is_some());
+        let downloads = self.node.bank_downloads.list_banks(&received.view);
+        let mut blocked_tasks = self.list_blocked_tasks(&received);
+        let is_disk_failing =
+            !blocked_tasks.is_empty() && blocked_tasks.len() == received.rounds.len();
+        blocked_tasks.retain(|_| !is_disk_failing);
         IngestLoad {
             closed_uploads: limit_closed_uploads(closed, uploads.len()),
             address: self.address.clone(),
@@ -238,7 +246,9 @@ impl Ingest {
             write_rate: self.store.get_write_rate(),
             idle_millicores: self.idle_meter.lock().measure_millicores(),
             is_disk_slow: (self.replica.get()).is_some_and(|replica| replica.is_disk_slow()),
-            is_disk_failing: self.is_disk_failing(),
+            downloading_banks: group_by_task(limit_entries(downloads, |it| it.1)),
+            is_disk_failing,
+            blocked_tasks,
         }
     }
 

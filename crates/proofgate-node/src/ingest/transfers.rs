@@ -13,7 +13,8 @@ use std::{
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use proofgate_core::{
-    BankId, LatestRounds, RoundId, SubmissionId, closing::UploadProgress, state::MAX_ATTEMPTS,
+    BankId, LatestRounds, RoundId, SubmissionId, TaskId, closing::UploadProgress,
+    state::MAX_ATTEMPTS,
 };
 use proofgate_dataplane::body::{Origin, Transfer};
 use proofgate_proto::upload::UploadStatus;
@@ -44,6 +45,7 @@ pub(super) struct Transfers {
 
 pub(super) struct ListedTransfer {
     pub submission: SubmissionId,
+    pub task: TaskId,
     pub origin: Origin,
     pub transfer: Arc<Transfer>,
 }
@@ -106,25 +108,28 @@ impl Transfers {
             let work_time =
                 Duration::from_secs_f64(sample.received_bytes as f64 / MIN_SERVICE_RATE);
             has_backlog |= sample.service_delay > BACKLOG_DELAY + work_time;
-            uploads.push(UploadProgress {
+            let progress = UploadProgress {
                 submission: listed.submission,
                 received_bytes: sample.received_bytes,
                 is_blocked: sample.is_blocked,
                 idle_ms: sample.idle_ms,
-            });
+            };
+            uploads.push((listed.task, progress));
         }
         drop(open);
         (select_uploads(uploads), has_backlog)
     }
 }
 
-/// Keeps the furthest upload of each body, and as many bodies as a bank may have.
-fn select_uploads(mut uploads: Vec<UploadProgress>) -> Vec<UploadProgress> {
-    uploads.sort_unstable_by_key(|it| (it.submission.bank, Reverse(it.received_bytes), it.idle_ms));
+/// Keeps the furthest upload of each body, and as many bodies as a bank may have in each task.
+fn select_uploads(mut uploads: Vec<(TaskId, UploadProgress)>) -> Vec<UploadProgress> {
+    let get_sender = |(task, upload): &(TaskId, UploadProgress)| (upload.submission.bank, *task);
+    uploads.sort_unstable_by_key(|it| (get_sender(it), Reverse(it.1.received_bytes), it.1.idle_ms));
     let mut ids = HashSet::new();
-    uploads.retain(|it| ids.insert(it.submission));
-    let by_bank = uploads.chunk_by(|first, second| first.submission.bank == second.submission.bank);
-    (by_bank.flat_map(|it| it.iter().take(MAX_ATTEMPTS as usize).copied())).collect()
+    uploads.retain(|it| ids.insert(it.1.submission));
+    let by_sender = uploads.chunk_by(|first, second| get_sender(first) == get_sender(second));
+    let selected = by_sender.flat_map(|it| it.iter().take(MAX_ATTEMPTS as usize));
+    selected.map(|it| it.1).collect()
 }
 
 #[cfg(test)]
@@ -134,7 +139,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn heartbeat_lists_the_furthest_upload_of_three_bodies_per_bank() {
+    fn heartbeat_lists_the_furthest_upload_of_three_bodies_per_bank_and_task() {
         let create_upload = |(bank, byte, received_bytes)| UploadProgress {
             submission: SubmissionId {
                 bank: BankId(bank),
@@ -153,7 +158,10 @@ mod tests {
             (1, 4, 7),
         ];
         let expected = [(1, 1, 9), (1, 4, 7), (1, 3, 6), (2, 1, 0)].map(create_upload);
-        assert_eq!(select_uploads(uploads.map(create_upload).into()), expected);
+        let in_one_task = uploads.map(|it| (TaskId::default(), create_upload(it)));
+        assert_eq!(select_uploads(in_one_task.into()), expected);
+        let in_own_tasks = uploads.map(|it| (TaskId([it.1; 32]), create_upload(it)));
+        assert_eq!(select_uploads(in_own_tasks.into()).len(), 5);
     }
 
     #[test]

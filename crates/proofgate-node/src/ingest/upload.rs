@@ -119,6 +119,7 @@ impl OpenUpload {
         let transfer = Arc::new(Transfer::new(chunks));
         let key = ingest.transfers.add_transfer(ListedTransfer {
             submission: id,
+            task: header.get_round_id().task,
             origin,
             transfer: transfer.clone(),
         });

@@ -196,6 +196,7 @@ mod tests {
         );
         blocklist.insert(holder);
         Node {
+            bank_downloads: Arc::default(),
             overload: Default::default(),
             held_rounds: Default::default(),
             has_stop_signal: Default::default(),
@@ -217,6 +218,7 @@ mod tests {
     async fn holders_are_called_on_the_connections_of_the_sums() {
         let holder = Principal::new(Role::Coordinator, 1);
         let ingest = IngestView {
+            blocked_tasks: Vec::new(),
             endpoint: Endpoint {
                 principal: holder,
                 address: "127.0.0.1:0".into(),

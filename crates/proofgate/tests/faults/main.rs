@@ -51,6 +51,7 @@ mod receipts;
 mod recorded_outcomes;
 mod restored_machines;
 mod sizes;
+mod slow_delivery;
 mod slow_nodes;
 mod stall_reports;
 mod support;

@@ -40,6 +40,7 @@ mod setup;
 mod sizes;
 mod stale_proposals;
 mod support;
+mod task_disks;
 mod task_faults;
 mod task_formats;
 mod tasks;

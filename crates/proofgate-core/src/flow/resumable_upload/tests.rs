@@ -196,6 +196,34 @@ fn third_node_is_the_coordinator_that_answers_and_learns_of_the_others() {
 }
 
 #[test]
+fn error_of_the_preferred_coordinator_leads_to_the_next_one_at_once() {
+    let trace = run_upload(false, |_, nodes| {
+        set_response(&mut nodes[..4], true, Response::Silent);
+        nodes[COORDINATOR].response = Response::Error(UploadFailure::Unavailable);
+    });
+    assert_eq!(trace.calls, [(0, 0), (4, 1_770)]);
+}
+
+#[test]
+fn silent_coordinator_is_followed_by_another_coordinator() {
+    let trace = run_upload(false, |_, nodes| {
+        set_response(nodes, true, Response::Silent);
+        nodes[4].response = Response::Normal;
+    });
+    assert_eq!(trace.calls, [(0, 0), (4, 3_260)]);
+}
+
+#[test]
+fn only_reachable_node_is_queried_again_after_a_transient_error() {
+    let trace = run_upload(false, |time_ms, nodes| {
+        set_response(nodes, true, Response::Silent);
+        let error = Response::Error(UploadFailure::Unavailable);
+        set_response(&mut nodes[COORDINATOR..], time_ms < 2_000, error);
+    });
+    assert_eq!(trace.calls, [(0, 0), (COORDINATOR, 2_510)]);
+}
+
+#[test]
 fn upload_resumes_at_the_partner_of_a_silent_or_restarted_node() {
     let silent = run_upload(false, |time_ms, nodes| {
         set_response(&mut nodes[..1], time_ms > 3_000, Response::Silent);

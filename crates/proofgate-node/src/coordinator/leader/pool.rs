@@ -6,7 +6,7 @@ use std::{
 };
 
 use proofgate_core::{
-    Principal, Role,
+    MAX_TASK_COUNT, Principal, Role, TaskId,
     closing::NodeHealth,
     detector::Capabilities,
     timeouts::{HEARTBEAT_INTERVAL, QUIET_TICK_INTERVAL, Timeouts},
@@ -105,6 +105,7 @@ impl Pool {
         heartbeat.coordinator_delays.truncate(MAX_DELAYS_PER_NODE);
         if let Some(load) = &mut heartbeat.ingest {
             load.copy_delays.truncate(MAX_DELAYS_PER_NODE);
+            load.blocked_tasks.truncate(MAX_TASK_COUNT + 1);
         }
         for alarm in &mut heartbeat.alarms {
             alarm.node = node;
@@ -137,7 +138,11 @@ impl Pool {
         }
     }
 
-    pub(super) fn list_ingest_roles(&self, view: &View) -> impl Iterator<Item = NodeHealth> {
+    pub(super) fn list_ingest_roles(
+        &self,
+        view: &View,
+        task: TaskId,
+    ) -> impl Iterator<Item = NodeHealth> {
         self.nodes
             .iter()
             .filter_map(move |(&(node, _), (silent_since, heartbeat))| {
@@ -155,6 +160,8 @@ impl Pool {
                     closed_uploads: load.closed_uploads.clone(),
                     completed_upload_count: load.completed_upload_count,
                     bank_polls: load.bank_polls.clone(),
+                    downloading_banks: (load.downloading_banks.get(&task).cloned())
+                        .unwrap_or_default(),
                 })
             })
     }

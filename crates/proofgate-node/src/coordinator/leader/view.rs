@@ -137,6 +137,10 @@ impl Leader {
                     load.is_some_and(|it| it.is_disk_failing),
                 ),
                 (Cause::UnreadableBodies, is_unreadable),
+                (
+                    Cause::PartlyFailingStorage,
+                    load.is_some_and(|it| !it.blocked_tasks.is_empty()),
+                ),
                 (Cause::SlowDisk, load.is_some_and(|it| it.is_disk_slow)),
             ];
             Observation {
@@ -197,6 +201,7 @@ impl Leader {
                         is_busy: heartbeat.is_overloaded || load.is_saturated,
                         write_rate: load.write_rate,
                         idle_millicores: load.idle_millicores,
+                        blocked_tasks: load.blocked_tasks.clone(),
                         silent_ms,
                         capabilities: assessment.nodes[&node],
                         raft_id: load.raft_id.filter(|_| node.role == Role::Coordinator),
@@ -231,13 +236,13 @@ impl Leader {
                 || (view.coordinators.iter()).any(|member| member.principal == node)
         };
         let listed = pool
-            .list_ingest_roles(&view)
+            .list_ingest_roles(&view, self.get_task_id())
             .filter(|health| is_registered(health.node));
         ClusterHealth {
             timeouts: view.get_timeouts(),
             nodes: listed.collect(),
             unlisted_silence: pool.started_at.elapsed(),
-            can_store_bodies: view.can_store_bodies(),
+            can_store_bodies: view.can_store_bodies(self.get_task_id()),
         }
     }
 }
