@@ -97,6 +97,7 @@ def install_sites() -> None:
         nodes: dict[str, Any] = {f"coordinator-{site}": {"address": f"127.0.0.1:{reserve_port()}"}}
         if site == 1:
             nodes["ingest-1"] = {"address": f"127.0.0.1:{reserve_port()}", "dataSize": "1Ti"}
+            nodes["ingest-1"]["resources"] = {"requests": {"memory": "16Gi"}}
             nodes["verifier-1"] = {"config": {"verifier_threads": 1}}
         Path("values.json").write_text(json.dumps({"image": "proofgate", "nodes": nodes}))
         run_command(f"helm install site-{site} '{DEPLOY_DIRECTORY}/helm' --values values.json")
@@ -108,6 +109,8 @@ class Pod:
     def __init__(self, stateful_set: Any) -> None:
         self.principal = stateful_set["metadata"]["labels"]["proofgate/principal"]
         self.specification = stateful_set["spec"]["template"]["spec"]
+        resources = self.specification["containers"][0]["resources"]
+        assert resources["limits"]["memory"] == resources["requests"]["memory"], resources
         self.directory, self.monitor_port = Path(self.principal).resolve(), reserve_port()
         name = stateful_set["metadata"]["name"]
         files = json.loads(run_command(f"kubectl get configmap {name} -o json"))["data"]

@@ -9,7 +9,7 @@ imagePullSecrets: []
 #   config: further keys of the node's configuration file
 #
 # coordinator-1: { address: "coordinator.bank-a.example:443" }
-# ingest-1: { address: "ingest.bank-a.example:443", resources: { limits: { memory: 16Gi } } }
+# ingest-1: { address: "ingest.bank-a.example:443", resources: { requests: { memory: 16Gi } } }
 # verifier-1: { config: { verifier_threads: 4 } }
 nodes: {}
 
@@ -17,6 +17,7 @@ nodes: {}
 certificatesConfigMap: proofgate-certificates
 
 defaults:
+  # limits.memory defaults to the request. A node keeps bodies in half of it, and spills the others.
   resources:
     requests: { cpu: "2", memory: 4Gi }
   dataSize: 100Gi

@@ -25,6 +25,9 @@ pub(crate) const SHORT_POLL: Duration = Duration::from_secs(1);
 const MAX_POLLS_PER_SECOND: u32 = 1_000;
 /// The same while the coordinators answer late.
 const MAX_OVERLOAD_POLLS_PER_SECOND: u32 = 250;
+/// The same before the deadline, when a poll waits for this fraction of the remaining time at least.
+const MAX_EARLY_POLLS_PER_SECOND: u32 = 100;
+const EARLY_POLL_DIVISOR: u32 = 8;
 const MAX_POLL_FACTOR: u32 = 16;
 /// Every so many consecutive polls go to all coordinators, in case the preferred one is stale.
 /// A correct coordinator notices that itself, and each broadcast may open connections, so they are rare.
@@ -175,6 +178,13 @@ impl Session {
         SHORT_POLL * pending_count.clamp(1, max_factor)
     }
 
+    /// Returns the longest wait of a poll for the end of a round whose deadline is `remainder` away.
+    pub(crate) fn compute_max_poll_wait(&self, remainder: Duration) -> Duration {
+        let bank_count = self.0.deadline.lock().map_or(0, |it| it.bank_count);
+        (SHORT_POLL * (bank_count / MAX_EARLY_POLLS_PER_SECOND).max(1))
+            .max(remainder / EARLY_POLL_DIVISOR)
+    }
+
     /// Returns the first response that passes `check`, and prefers its coordinator from then on.
     /// A response that fails `check` counts as a failure of its node.
     pub(crate) async fn call_coordinators<R: Request>(
@@ -322,7 +332,7 @@ impl Session {
         let (failure_sender, failures) = mpsc::unbounded();
         let (failure_sender, started_at) = (&failure_sender, Instant::now());
         // An attempt repeats its call. It ends the whole call with a response, or with the rejection of a majority.
-        let run_attempt = |(index, endpoint): (usize, Endpoint)| async move {
+        let run_attempt = |(mut index, mut endpoint): (usize, Endpoint)| async move {
             let mut failure_count = 0;
             loop {
                 let mut schedule = schedule.shorten_wait(started_at.elapsed());
@@ -344,6 +354,13 @@ impl Session {
                         } else {
                             Err(status)
                         };
+                    }
+                    // The coordinator lacks files, and each further connection to one evicts another bank.
+                    Err(status) if status.code() == Code::Aborted && !schedule.wait.is_zero() => {
+                        sleep(SHORT_POLL.mul_f64(rand::random_range(1.0..3.0))).await;
+                        let mut coordinators = self.list_coordinators(None);
+                        (index, endpoint) =
+                            coordinators.swap_remove(rand::random_range(..coordinators.len()));
                     }
                     Err(_) => _ = failure_sender.unbounded_send(()),
                 }

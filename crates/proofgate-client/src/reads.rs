@@ -163,8 +163,15 @@ impl Session {
                 let remainder = deadline.map_or(Duration::ZERO, |deadline| {
                     deadline.saturating_duration_since(Instant::now())
                 });
-                let wait = remainder
-                    + (self.compute_poll_wait(pending_count)).mul_f64(rand::random_range(0.8..1.2));
+                // A round can also end early, and a silent coordinator is noticed only when its poll is overdue.
+                let max_wait = self.compute_max_poll_wait(remainder);
+                let is_early = remainder > 2 * max_wait;
+                let wait = (if is_early {
+                    max_wait - SHORT_POLL
+                } else {
+                    remainder
+                }) + (self.compute_poll_wait(pending_count))
+                    .mul_f64(rand::random_range(0.8..1.2));
                 let schedule = Schedule::for_poll(
                     wait.min(Duration::from_millis(MAX_WAIT_MS.into())),
                     pending_count,
@@ -206,7 +213,7 @@ impl Session {
                     }
                     RoundEnd::Pending(sources) => {
                         self.0.live_sources.send_replace(sources);
-                        pending_count += 1;
+                        pending_count += u32::from(!is_early);
                         self.start_first_cross_check();
                         self.record_cause(format!("round {round} has not ended"));
                     }

@@ -36,6 +36,7 @@ define_rpcs! {
     ListRenewedClients -> Vec<Principal>, [Coordinator, Ingest], MIB, MIB;
     AdmitUpload -> Admission, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ListHeldBodies -> Vec<(SubmissionId, bool)>, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, 16 * MIB;
+    IsPublicBlob -> bool, [Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetBankSilence -> u64, [Coordinator, Ingest], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     ProposeBatches -> u64, [Coordinator, Ingest], 8 * MIB, SMALL_MESSAGE_BYTES;
     TakeProofs -> Option<OfferedProofs>, [Coordinator, Verifier], 16 * MIB, 64 * MIB;
@@ -155,6 +156,8 @@ pub struct IngestLoad {
     pub is_disk_failing: bool,
     /// Otherwise, the tasks whose bodies it cannot take.
     pub blocked_tasks: Vec<TaskId>,
+    /// The space that a coordinator keeps free.
+    pub disk_reserve: Option<DiskReserve>,
     /// Whether its disk has stalled recently.
     pub is_disk_slow: bool,
     /// The milliseconds by which each node that it copies to would be late with a body.
@@ -163,6 +166,15 @@ pub struct IngestLoad {
     pub write_rate: u32,
     /// The idle cores of its machine, in thousandths.
     pub idle_millicores: u32,
+}
+
+/// The space that a coordinator needs for its log and its results. Any node on the same file system leaves it free.
+#[derive(Clone, Copy, Debug)]
+pub struct DiskReserve {
+    /// The id that `statvfs` returns for its data directory.
+    pub file_system_id: u64,
+    /// The size of the space.
+    pub byte_count: u64,
 }
 
 /// The leader's answer to a [`Heartbeat`].
@@ -181,6 +193,10 @@ pub struct HeartbeatResponse {
 /// Asks a coordinator for the bodies of a round that the log lists at the caller, each with whether it is folded or refused.
 #[derive(Clone, Debug)]
 pub struct ListHeldBodies(pub RoundId);
+
+/// Asks a coordinator whether ingest nodes may serve a blob of a task.
+#[derive(Clone, Debug)]
+pub struct IsPublicBlob(pub TaskId, pub BlobRef);
 
 /// Asks an ingest role for the milliseconds since a bank's latest handshake, or `u64::MAX`. It is 0 after a recent call.
 #[derive(Clone, Debug)]

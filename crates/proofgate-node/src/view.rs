@@ -17,6 +17,8 @@ use proofgate_core::{
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Endpoint;
 
+use crate::rpc::DiskReserve;
+
 pub(crate) const MAX_SILENCE_ALLOWANCE: Duration = HEARTBEAT_TIMEOUT.saturating_mul(2);
 
 /// What the leader knows. It guides placement, and never decides an outcome or deletes anything.
@@ -79,7 +81,7 @@ pub struct TaskView {
     pub retains_proofs: bool,
     /// The number of certified rounds.
     pub certified_count: u64,
-    /// The blobs that the task's banks may read.
+    /// The newest of the blobs that the task's banks may read. An ingest node asks the leader about any other.
     pub public_blobs: Vec<BlobRef>,
     /// What the round waits for, once it is closed.
     pub waits: Vec<RoundWait>,
@@ -102,6 +104,8 @@ pub struct IngestView {
     pub idle_millicores: u32,
     /// The tasks whose bodies its storage keeps it from taking, unless that holds for all.
     pub blocked_tasks: Vec<TaskId>,
+    /// The space that a coordinator keeps free.
+    pub disk_reserve: Option<DiskReserve>,
     /// The time since its last heartbeat.
     pub silent_ms: u64,
     /// What the failure detector has concluded.

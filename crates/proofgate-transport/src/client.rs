@@ -290,10 +290,15 @@ impl Client {
 
     /// Sleeps for [`Self::get_overload_backoff`] if a call to `endpoint` needs a handshake.
     pub async fn back_off_unless_connected(&self, endpoint: &Endpoint) {
-        let (backoff, connection) = (self.get_overload_backoff(), self.find_connection(endpoint));
-        if !backoff.is_zero() && !connection.is_some_and(|it| it.activity.is_usable()) {
+        let backoff = self.get_overload_backoff();
+        if !backoff.is_zero() && !self.is_connected(endpoint) {
             tokio::time::sleep(backoff).await;
         }
+    }
+
+    /// Returns whether a connection to `endpoint` is open, and has answered its keepalives.
+    pub fn is_connected(&self, endpoint: &Endpoint) -> bool {
+        (self.find_connection(endpoint)).is_some_and(|it| it.activity.is_usable())
     }
 
     /// Returns the shortest round trip that the connection to `endpoint` has shown, if there is one.

@@ -92,6 +92,8 @@ pub(crate) struct Activity {
     /// The calls in progress at a server that are no long polls.
     urgent_call_count: AtomicUsize,
     has_had_call: AtomicBool,
+    /// Ends the long polls of a connection that its server is about to close.
+    pub evicted: Notify,
     check_requested: Notify,
     is_retired: AtomicBool,
     is_suspect: AtomicBool,

@@ -1,7 +1,7 @@
 //! The limits that keep one bank from degrading the service of the others.
 
 use std::{
-    collections::{HashMap, VecDeque},
+    collections::{HashMap, HashSet, VecDeque},
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering::Relaxed},
@@ -10,6 +10,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use proofgate_core::TaskId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tonic::Status;
@@ -44,7 +45,7 @@ impl RequestPermit {
     }
 }
 
-/// The limits of each bank on one server.
+/// The limits of each bank on one server, which it gets again for each further task that it calls.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct BankLimits {
@@ -80,6 +81,8 @@ pub(crate) struct BankUsage {
     limits: BankLimits,
     /// Dropping a sender closes its connection. The oldest is first.
     connections: Mutex<VecDeque<oneshot::Sender<()>>>,
+    /// The further tasks that the bank has called. It may run a process for each.
+    tasks: Mutex<HashSet<TaskId>>,
     requests: Arc<Semaphore>,
     bucket: Mutex<TokenBucket>,
     memory_bytes: AtomicUsize,
@@ -117,6 +120,7 @@ impl BankTable {
         let create_usage = || BankUsage {
             limits: self.limits.clone(),
             connections: Mutex::default(),
+            tasks: Mutex::default(),
             requests: Arc::new(Semaphore::new(self.limits.max_concurrent_requests as usize)),
             bucket: Mutex::new(TokenBucket {
                 token_count: f64::INFINITY,
@@ -132,9 +136,21 @@ impl BankTable {
 }
 
 impl BankUsage {
+    /// Adds the limits of `task`, which exists, unless the bank has them.
+    pub fn add_task(&self, task: TaskId) {
+        if self.tasks.lock().insert(task) {
+            (self.requests).add_permits(self.limits.max_concurrent_requests as usize);
+        }
+    }
+
+    fn scale_limit(&self, limit: u32) -> u32 {
+        limit.saturating_mul(1 + self.tasks.lock().len() as u32)
+    }
+
     /// Returns the HTTP/2 stream limit, which leaves room to refuse a request with a reason.
     pub fn get_stream_limit(&self) -> u32 {
-        self.limits.max_concurrent_requests.saturating_add(32)
+        self.scale_limit(self.limits.max_concurrent_requests)
+            .saturating_add(32)
     }
 
     /// Registers a connection. The receiver completes when newer connections displace it.
@@ -143,7 +159,7 @@ impl BankUsage {
         let mut connections = self.connections.lock();
         connections.retain(|connection| !connection.is_closed());
         connections.push_back(sender);
-        if connections.len() > self.limits.max_connections as usize {
+        if connections.len() > self.scale_limit(self.limits.max_connections) as usize {
             connections.pop_front();
         }
         receiver
@@ -177,7 +193,7 @@ impl BankUsage {
         let limits = &self.limits;
         let permit = (self.requests.clone().try_acquire_owned())
             .map_err(|_| refuse("max_concurrent_requests", limits.max_concurrent_requests))?;
-        let rate = f64::from(limits.requests_per_second);
+        let rate = f64::from(self.scale_limit(limits.requests_per_second));
         let mut bucket = self.bucket.lock();
         let now = Instant::now();
         let refill = rate * (now - bucket.updated_at).as_secs_f64();

@@ -15,6 +15,7 @@ use tonic::Status;
 
 use crate::{
     Authorizer, Peer,
+    keepalive::Activity,
     limits::{BankUsage, MemoryCharge},
     pacing::{PACING_QUANTUM_BYTES, Pacer},
     upload::get_chunk_limit,
@@ -70,9 +71,21 @@ pub(crate) struct Caller {
     pub path: &'static str,
     pub authorizer: Authorizer,
     pub bank: Option<Arc<BankUsage>>,
+    /// The connection, if the call is a long poll.
+    pub polling_connection: Option<Arc<Activity>>,
 }
 
 impl Caller {
+    /// Returns the status of a long poll once its connection is evicted. After a mere disconnection, its caller would at once
+    /// connect to two servers, and so evict two other connections.
+    pub async fn wait_for_eviction(&self) -> Status {
+        match &self.polling_connection {
+            Some(activity) => activity.evicted.notified().await,
+            None => pending().await,
+        }
+        Status::aborted("this node has reached its limit on open files")
+    }
+
     /// The caller may have been revoked since the call began.
     pub fn check_access(&self) -> Result<(), Status> {
         (self.authorizer)(&self.peer, self.path)

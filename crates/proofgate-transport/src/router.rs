@@ -91,6 +91,10 @@ impl Router {
         self
     }
 
+    pub(crate) fn has_task(&self, task: TaskId) -> bool {
+        self.tasks.0.read().contains_key(&Some(task))
+    }
+
     /// Returns the route of `path`, or `None` if no task has it.
     pub(crate) fn find_route(
         &self,
@@ -127,6 +131,7 @@ impl Router {
     }
 
     /// Lets a server that lacks files close the connections that only wait in calls to `paths`, before any other busy one.
+    /// Those calls then fail with `Aborted`, and should be repeated after a pause.
     pub fn mark_long_polls(mut self, paths: &'static [&'static str]) -> Self {
         self.long_polls = paths;
         self
@@ -257,7 +262,11 @@ impl Router {
                     };
                     let call =
                         run_handler(handler, (kind, &hooks), &caller, reader, &mut responder);
-                    let result = AssertUnwindSafe(call).catch_unwind().await;
+                    let result = tokio::select! {
+                        biased;
+                        result = AssertUnwindSafe(call).catch_unwind() => result,
+                        status = caller.wait_for_eviction() => Ok(Err(status)),
+                    };
                     let result =
                         result.unwrap_or_else(|_| Err(Status::internal("the handler panicked")));
                     let buffer_bytes =

@@ -18,7 +18,7 @@ use tokio::{
     net::TcpListener,
     runtime::Handle,
     sync::{Notify, Semaphore},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 use tokio_rustls::server::TlsStream;
 use tonic::Status;
@@ -42,6 +42,8 @@ use crate::{
 
 /// The least time between two refusals on a bank's connection, which bounds the cost of a resend loop.
 const MIN_REFUSAL_INTERVAL: Duration = Duration::from_millis(5);
+/// An evicted connection gets this long to send the statuses of its long polls.
+const EVICTION_FLUSH_TIMEOUT: Duration = Duration::from_millis(50);
 /// More than one, so that a thread does not idle while a turn passes to the next handshake.
 const TURNS_PER_THREAD: usize = 4;
 const MAX_NODE_STREAMS: u32 = 65_536;
@@ -263,7 +265,13 @@ impl Server {
         tokio::select! {
             biased;
             Some(_) = displaced => "the bank exceeds max_connections".into(),
-            Some(_) = evicted => "the connections of banks reach the open file limit".into(),
+            Some(_) = evicted => {
+                if !activity.is_idle() && !activity.has_urgent_call() {
+                    activity.evicted.notify_waiters();
+                    _ = timeout(EVICTION_FLUSH_TIMEOUT, self.accept_requests(session)).await;
+                }
+                "the connections of banks reach the open file limit".into()
+            }
             () = sleep(validity.unwrap_or_default()) => "the certificate expired".into(),
             () = distrusted => "the authority of the certificate is no longer trusted".into(),
             () = activity.wait_until_dead(ping_pong, keepalive) => "keepalive timeout".into(),
@@ -285,14 +293,15 @@ impl Server {
             match self.admit_request(session, &request) {
                 Ok((route, permit)) => {
                     let reader = MessageReader::new(request.into_body());
+                    let is_urgent = !self.router.long_polls.contains(&route.path);
                     let caller = Caller {
+                        polling_connection: (!is_urgent).then(|| session.activity.clone()),
                         peer: session.peer,
                         path: route.path,
                         authorizer: self.authorizer.clone(),
                         bank: session.bank.clone(),
                     };
                     let call = (route.handler)(caller, reader, responder);
-                    let is_urgent = !self.router.long_polls.contains(&route.path);
                     let active_call = session.activity.accept_call(is_urgent);
                     tokio::spawn(permit.attach_to(async move {
                         call.await;
@@ -349,6 +358,11 @@ impl Server {
             return Err(Status::permission_denied(message));
         }
         (self.authorizer)(&session.peer, route.path)?;
+        if let Some((bank, task)) = session.bank.as_ref().zip(task)
+            && self.router.has_task(task)
+        {
+            bank.add_task(task);
+        }
         let permit = session.bank.as_ref().map(|bank| bank.admit_request());
         Ok((route, permit.transpose()?.unwrap_or_default()))
     }

@@ -51,4 +51,13 @@ async fn full_server_evicts_an_idle_bank_before_a_busy_one_and_never_a_node() {
     server.state.is_gate_closed.send_replace(false);
     node_call.await.unwrap().unwrap();
     second_call.await.unwrap().unwrap();
+
+    let (polling_bank, endpoint) = (create_bank(12), server.endpoint.clone());
+    server.state.is_gate_closed.send_replace(true);
+    let _upload = start_call(create_bank(13));
+    server.state.wait_for_running_handlers(1).await;
+    let poll = tokio::spawn(async move { polling_bank.call(&endpoint, Hang(), TIMEOUT).await });
+    server.state.wait_for_running_handlers(2).await;
+    server.call(&create_bank(14), GetPeer()).await.unwrap();
+    assert_eq!(poll.await.unwrap().unwrap_err().code(), Code::Aborted);
 }

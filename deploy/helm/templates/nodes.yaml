@@ -1,6 +1,10 @@
 {{- if not .Values.nodes }}{{ fail "nodes is empty; expected the site's nodes, such as coordinator-1" }}{{ end }}
 {{- range $principal, $overrides := .Values.nodes }}
 {{- $node := mergeOverwrite (deepCopy $.Values.defaults) $overrides }}
+{{- /* A process sees only its limit, and keeps bodies in half of it. */}}
+{{- with dig "resources" "requests" "memory" nil $node }}
+{{- $_ := merge $node.resources (dict "limits" (dict "memory" .)) }}
+{{- end }}
 {{- $role := splitList "-" $principal | first }}
 {{- $name := printf "%s-%s" $.Release.Name $principal }}
 {{- $isServer := ne $role "verifier" }}

@@ -108,6 +108,22 @@ async fn the_hedge_of_a_poll_until_the_deadline_is_a_short_poll() {
     }
 }
 
+/// The round may end long before its deadline. A connection counts as dead only after 16 s.
+#[tokio::test]
+async fn silent_coordinator_is_left_long_before_the_deadline() {
+    let cluster = Cluster::start(1).await;
+    let bank = cluster.open_bank(0);
+    cluster.set_fault(0, Fault::Paused);
+    let deadline = Instant::now() + Duration::from_secs(15);
+    assert_hedged_within(Duration::from_secs(8), async {
+        tokio::select! {
+            result = bank.get_session().await_certificate(1, Some(deadline), None) => panic!("round 1 is open: {result:?}"),
+            () = wait_until(|| cluster.nodes[1].calls.lock().contains(&"AwaitCertificate")) => {}
+        }
+    })
+    .await;
+}
+
 /// The coordinator that requests the body lists the silent one first.
 #[tokio::test]
 async fn a_small_body_does_not_return_to_a_silent_coordinator() {

@@ -106,6 +106,12 @@ impl ElectionTimer {
         }
     }
 
+    /// Ends the refusal of a leader that has resigned, once the voters that this replica reaches are no majority without it.
+    /// They would need its vote, which it denies to every shorter log.
+    pub fn cancel_resignation(&mut self) {
+        self.resignation = None;
+    }
+
     /// Records that a write of the vote has started.
     pub fn start_vote_write(&mut self) {
         self.expiry = None;

@@ -15,7 +15,7 @@ use proofgate_core::{
     Announcement, BlobRef, Digest, Principal, Signed, state::Order,
     timeouts::compute_blob_store_timeout,
 };
-use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad, download_blob};
+use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad};
 use proofgate_model::StepResult;
 use proofgate_proto::{MAX_BLOB_BYTES, blob::ReadBlob};
 use proofgate_transport::{DownloadChunks, Endpoint, Peer, Status, call_hedged};
@@ -24,7 +24,10 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use super::{blob_files::BlobFiles, proposals::list_proposed_blobs, step_record::StepRecord};
+use super::{
+    blob_files::BlobFiles, model_parts::MIN_FROZEN_BYTES, proposals::list_proposed_blobs,
+    step_record::StepRecord,
+};
 use crate::{
     files::list_file_names,
     leader_connection::LeaderConnection,
@@ -216,8 +219,39 @@ impl BlobStore {
         mut sources: Vec<Endpoint>,
     ) -> Result<ChunkedBlob, Status> {
         (self.leader_connection.get_state().view).sort_live_first(&mut sources);
-        let download = download_blob(&self.node.client, &sources, blob).await;
-        download.map_err(|status| to_retry(status.message()))
+        let download = async {
+            let download = self.start_download(blob, &sources).await?;
+            download.fetch_chunks(&sources, None).await?;
+            Ok(download.into_blob())
+        };
+        (download.await).map_err(|status: Status| to_retry(status.message()))
+    }
+
+    /// Returns a download that has the frozen tensors of `blob`, if that is another version of a stored model.
+    async fn start_download(
+        &self,
+        blob: BlobRef,
+        sources: &[Endpoint],
+    ) -> Result<BlobDownload<'_>, Status> {
+        let mut download = BlobDownload::new(&self.node.client, blob)?;
+        let versions = {
+            let state = self.applied.read();
+            let may_be_frozen = state.model.is_some_and(|(model, dimension)| {
+                model.model.length == blob.length
+                    && blob.length > 4 * dimension + MIN_FROZEN_BYTES as u64
+            });
+            let blobs = state.list_public_blobs().take_while(|_| may_be_frozen);
+            Vec::from_iter(blobs.filter(|it| it.length == blob.length && *it != blob))
+        };
+        let is_stored = |it: &BlobRef| self.cache.get(*it).is_some() || self.has_blob(*it);
+        if let Some(version) = versions.into_iter().find(is_stored)
+            && let Some(previous) = self.read_small_blob(version).await
+        {
+            download
+                .reuse_chunks(sources, run_blocking(|| previous.into()).await)
+                .await;
+        }
+        Ok(download)
     }
 
     pub async fn get_blob_from(
@@ -428,7 +462,7 @@ impl BlobStore {
         failed_sources.retain(|&source| view.find_live_ingest(source).is_none());
         sources.retain(|source| !failed_sources.contains(&source.principal));
         view.sort_live_first(&mut sources);
-        let download = BlobDownload::new(&self.node.client, blob).ok()?;
+        let download = self.start_download(blob, &sources).await.ok()?;
         if download.fetch_chunks(&sources, None).await.is_ok() {
             return Some(download.into_blob());
         }

@@ -21,7 +21,7 @@ use crate::files::write_durably;
 pub(super) const TRAINED_EXTENSION: &str = "trained";
 pub(super) const FROZEN_EXTENSION: &str = "frozen";
 /// A model with fewer frozen bytes is one file.
-const MIN_FROZEN_BYTES: usize = 1 << 20;
+pub(super) const MIN_FROZEN_BYTES: usize = 1 << 20;
 const COMPARISON_BUFFER_BYTES: usize = 1 << 18;
 
 #[derive(Serialize, Deserialize)]

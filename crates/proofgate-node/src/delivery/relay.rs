@@ -2,7 +2,9 @@
 
 use std::{sync::Arc, time::Duration};
 
-use proofgate_core::{BlobRef, Certificate, Endorsed, Principal, TaskId};
+use proofgate_core::{
+    BlobRef, Certificate, Endorsed, Principal, TaskId, timeouts::STATE_LAG_TIMEOUT,
+};
 use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad, download_blob};
 use proofgate_proto::blob::{ReadBlob, SubscribeToResult};
 use proofgate_transport::{DownloadChunks, Peer, RequestPermit, Router, Status};
@@ -13,9 +15,9 @@ use tokio::{
 
 use super::{LatestCertificate, sources::list_suppliers, wait_for_own_site};
 use crate::{
-    leader_connection::{LeaderConnection, ReceivedView},
+    leader_connection::LeaderConnection,
     node::{Node, relay_status, run_blocking, to_retry},
-    rpc::PushResult,
+    rpc::{IsPublicBlob, PushResult},
 };
 
 /// Few banks need the model itself, so its copy waits until the others have their aggregate.
@@ -165,18 +167,7 @@ impl Relay {
     ) -> Result<((), DownloadChunks), Status> {
         self.load.admit_read(&request)?;
         let blob = request.get_blob();
-        let is_in_view =
-            |state: &ReceivedView| state.view.get_task(self.task).public_blobs.contains(&blob);
-        if !self.certificate.is_result(blob)
-            && self
-                .leader_connection
-                .wait_for_state(is_in_view)
-                .await
-                .is_none()
-        {
-            if !self.leader_connection.get_state().is_fresh() {
-                return Err(to_retry("this node does not reach the leader"));
-            }
+        if !self.is_public(blob).await? {
             return Err(Status::not_found(format!(
                 "blob {} is not published or no longer retained",
                 blob.hash
@@ -197,6 +188,18 @@ impl Relay {
                 .track_download((self.task, blob, peer), open)
                 .await?,
         ))
+    }
+
+    async fn is_public(&self, blob: BlobRef) -> Result<bool, Status> {
+        let state = self.leader_connection.get_state();
+        if self.certificate.is_result(blob)
+            || state.view.get_task(self.task).public_blobs.contains(&blob)
+        {
+            return Ok(true);
+        }
+        let call =
+            (self.leader_connection).call_leader(IsPublicBlob(self.task, blob), STATE_LAG_TIMEOUT);
+        (call.await).map_err(|_| to_retry("this node does not reach the leader"))
     }
 
     fn answer_read(&self, request: &ReadBlob) -> Result<DownloadChunks, Status> {

@@ -110,6 +110,7 @@ mod tests {
             (view.placement.ring).extend((role == Role::Ingest).then_some((principal, site)));
             view.ingest.push(IngestView {
                 blocked_tasks: Vec::new(),
+                disk_reserve: None,
                 endpoint: Endpoint { principal, address },
                 incarnation: 0,
                 upload_count: 0,

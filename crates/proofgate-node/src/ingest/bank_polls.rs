@@ -22,13 +22,15 @@ impl BankPolls {
         polls.insert(id, (Instant::now(), round_trip_ms));
     }
 
-    /// Lists the polls for the bodies that `state` lacks, and forgets the others.
-    pub(super) fn list_polls(&self, state: &ClusterState) -> Vec<BankPoll> {
+    /// Lists the polls for the bodies that have fewer than `copy_count` holders in `state`, and forgets the others.
+    pub(super) fn list_polls(&self, state: &ClusterState, copy_count: usize) -> Vec<BankPoll> {
         let mut polls = self.0.lock();
         polls.retain(|&id, _| {
             let attempt =
                 (state.list_tasks()).find_map(|task| task.round.as_ref()?.ledger.find_attempt(id));
-            attempt.is_some_and(|it| it.status == AttemptStatus::Pending && it.holders.is_empty())
+            attempt.is_some_and(|it| {
+                it.status == AttemptStatus::Pending && it.holders.len() < copy_count
+            })
         });
         (polls.iter())
             .map(|(&submission, &(received_at, round_trip_ms))| BankPoll {

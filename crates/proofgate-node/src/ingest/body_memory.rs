@@ -1,11 +1,16 @@
 //! Sets the limit of the bodies' memory, and maps that of a round before its burst.
 
-use std::{convert::Infallible, sync::Arc};
+use std::{
+    convert::Infallible,
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use proofgate_core::{Body, Role};
 use proofgate_dataplane::body::BLOCK_BYTES;
 use proofgate_proto::MIB;
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use sysinfo::System;
 use tokio::time::sleep;
 
 use super::{Ingest, disk_space::SAMPLE_INTERVAL};
@@ -18,24 +23,57 @@ struct MemorySample {
     available_bytes: usize,
 }
 
+/// The mount point of each version of the control groups, with its controller, its files of limits, and the key of the memory
+/// of a group and its descendants. That omits the page cache, which the kernel reclaims.
+const GROUP_LAYOUTS: [(&str, &str, &[&str], &str); 2] = [
+    ("sys/fs/cgroup", "", &["memory.max", "memory.high"], "anon "),
+    (
+        "sys/fs/cgroup/memory",
+        "memory",
+        &["memory.limit_in_bytes"],
+        "total_rss ",
+    ),
+];
+
 impl MemorySample {
     fn read() -> Option<Self> {
-        let (mut system, pid) = (
-            System::new().ok()?,
-            sysinfo::Pid::from_u32(std::process::id()),
-        );
+        let mut system = System::new().ok()?;
         system.refresh_memory();
-        let kind = ProcessRefreshKind::nothing().without_tasks();
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, kind);
-        let group = system.process(pid).and_then(|it| it.cgroup_limits());
-        // The group's free memory omits the page cache, which the kernel reclaims.
-        let (total_bytes, available_bytes) = group.map_or((u64::MAX, u64::MAX), |it| {
-            (it.total_memory, it.total_memory.saturating_sub(it.rss))
-        });
-        Some(Self {
-            total_bytes: system.total_memory().min(total_bytes) as usize,
-            available_bytes: system.available_memory().min(available_bytes) as usize,
-        })
+        let machine = Self {
+            total_bytes: system.total_memory() as usize,
+            available_bytes: system.available_memory() as usize,
+        };
+        Some(machine.limit_by_groups(Path::new("/")))
+    }
+
+    /// Applies the limit of this process's control group and of each ancestor, against the usage of that same group.
+    /// `sysinfo` reports an ancestor's limit with the usage of the process's own group.
+    fn limit_by_groups(mut self, root: &Path) -> Self {
+        let read_file = |path: PathBuf| fs::read_to_string(path).unwrap_or_default();
+        let groups = read_file(root.join("proc/self/cgroup"));
+        for (mount_path, controller, limit_files, usage_key) in GROUP_LAYOUTS {
+            let own_group = groups.lines().find_map(|line| {
+                let (controllers, path) = line.split_once(':')?.1.split_once(":/")?;
+                (controllers.split(',').any(|it| it == controller)).then_some(Path::new(path))
+            });
+            for group in own_group.iter().flat_map(|it| it.ancestors()) {
+                let read_file =
+                    |name: &str| read_file(root.join(mount_path).join(group).join(name));
+                let limits =
+                    (limit_files.iter()).filter_map(|it| read_file(it).trim().parse().ok());
+                let Some(limit_bytes) = limits.min().filter(|&it: &usize| it < usize::MAX / 4)
+                else {
+                    continue;
+                };
+                let statistics = read_file("memory.stat");
+                let usage =
+                    (statistics.lines()).find_map(|it| it.strip_prefix(usage_key)?.parse().ok());
+                self.total_bytes = self.total_bytes.min(limit_bytes);
+                self.available_bytes =
+                    (self.available_bytes).min(limit_bytes.saturating_sub(usage.unwrap_or(0)));
+            }
+        }
+        self
     }
 
     /// Returns half of the memory, or less if no quarter would stay available. So nodes can share a machine.
@@ -118,6 +156,48 @@ mod tests {
                 *own = memory.compute_limit(*own).min(*own + 100);
             }
             assert_eq!(own_bytes.iter().sum::<usize>(), expected_total);
+        }
+    }
+
+    #[test]
+    fn limit_of_a_parent_group_counts_against_the_usage_of_that_group() {
+        let layouts = [
+            ("0::/site/node", "", "memory.max", "anon"),
+            ("0::/site/node", "", "memory.high", "anon"),
+            (
+                "4:memory:/site/node\n0::/",
+                "memory",
+                "memory.limit_in_bytes",
+                "total_rss",
+            ),
+        ];
+        for (groups, mount_path, limit_file, usage_key) in layouts {
+            let root = tempfile::tempdir().unwrap();
+            let write_file = |path: PathBuf, text: &str| {
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, format!("{text}\n")).unwrap();
+            };
+            write_file(root.path().join("proc/self/cgroup"), groups);
+            let parent = root
+                .path()
+                .join("sys/fs/cgroup")
+                .join(mount_path)
+                .join("site");
+            for (group, limit, usage) in
+                [(parent.join("node"), "max", 100), (parent, "8000", 5_000)]
+            {
+                write_file(group.join(limit_file), limit);
+                write_file(
+                    group.join("memory.stat"),
+                    &format!("file 9\n{usage_key} {usage}"),
+                );
+            }
+            let machine = MemorySample {
+                total_bytes: 64_000,
+                available_bytes: 50_000,
+            };
+            let sample = machine.limit_by_groups(root.path());
+            assert_eq!((sample.total_bytes, sample.available_bytes), (8_000, 3_000));
         }
     }
 

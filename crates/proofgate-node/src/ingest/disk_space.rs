@@ -11,6 +11,7 @@ use std::{
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use proofgate_core::{Body, TaskId, state::ClusterState, timeouts::COMMIT_TIMEOUT};
 use proofgate_dataplane::body::StoreObserver;
 use tokio::time::sleep;
@@ -21,6 +22,7 @@ use crate::{
     leader_connection::ReceivedView,
     monitor::{DiskSample, Monitor},
     node::run_blocking,
+    rpc::DiskReserve,
 };
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -38,6 +40,7 @@ pub(super) struct DiskSpace {
     monitor: Arc<Monitor>,
     reserved_bytes: AtomicU64,
     is_full: AtomicBool,
+    pub own_reserve: Mutex<Option<DiskReserve>>,
 }
 
 impl DiskSpace {
@@ -46,6 +49,7 @@ impl DiskSpace {
             monitor,
             reserved_bytes: AtomicU64::default(),
             is_full: AtomicBool::default(),
+            own_reserve: Mutex::default(),
         })
     }
 
@@ -54,19 +58,29 @@ impl DiskSpace {
         self.is_full.load(Relaxed)
     }
 
-    /// `needed_bytes` is the space for one round of a coordinator.
+    /// `needed_bytes` is the space for one round of a coordinator. A dedicated node keeps `site_reserves`, those of the
+    /// coordinators at its site, if they are on its file system.
     fn sample_disk(
         &self,
         directory: &Path,
         needed_bytes: Option<u64>,
+        site_reserves: &[DiskReserve],
         body_bytes: u64,
     ) -> io::Result<()> {
         let disk = rustix::fs::statvfs(directory)?;
         let margin_bytes = (disk.f_blocks * disk.f_frsize / 20).min(MAX_MARGIN_BYTES);
         // A new snapshot and the copy of the log are written before the old ones are deleted.
-        let reserved_bytes = needed_bytes.map_or(0, |bytes| {
-            bytes + margin_bytes + count_file_bytes(&directory.join("raft"))
+        let own_reserve = needed_bytes.map(|bytes| DiskReserve {
+            file_system_id: disk.f_fsid,
+            byte_count: bytes + margin_bytes + count_file_bytes(&directory.join("raft")),
         });
+        *self.own_reserve.lock() = own_reserve;
+        let shared = (site_reserves.iter())
+            .filter(|it| it.file_system_id == disk.f_fsid && disk.f_fsid != 0);
+        let reserved_bytes = match own_reserve {
+            Some(reserve) => reserve.byte_count,
+            None => shared.map(|it| it.byte_count).max().unwrap_or(0),
+        };
         self.reserved_bytes.store(reserved_bytes, Relaxed);
         let free_bytes = disk.f_bavail * disk.f_frsize;
         *self.monitor.disk.lock() = Some(DiskSample {
@@ -74,7 +88,8 @@ impl DiskSpace {
             free_bytes,
             reserved_bytes,
         });
-        let is_full = free_bytes < reserved_bytes + body_bytes || failpoint::trigger("disk_space");
+        let is_full = free_bytes < reserved_bytes.saturating_add(body_bytes)
+            || failpoint::trigger("disk_space");
         if !self.is_full.swap(is_full, Relaxed) && is_full {
             let message = format!(
                 "this node can neither spill bodies nor retain proofs: {free_bytes} bytes are free, a body has {body_bytes}, and {reserved_bytes} are reserved for the log and the results"
@@ -132,7 +147,12 @@ impl Ingest {
     async fn sample_disk_space(&self) -> Infallible {
         let mut body_bytes = 0;
         loop {
-            let rounds = &self.leader_connection.get_state().rounds;
+            let state = self.leader_connection.get_state();
+            let (rounds, view) = (&state.rounds, &state.view);
+            let is_at_own_site = |node| view.registry.count_sites([self.node.principal, node]) == 1;
+            let site_nodes =
+                (view.ingest.iter()).filter(|it| is_at_own_site(it.endpoint.principal));
+            let site_reserves = Vec::from_iter(site_nodes.filter_map(|it| it.disk_reserve));
             let lengths =
                 (rounds.values()).map(|it| Body::get_length(&it.context.parameters) as u64);
             body_bytes = lengths.max().unwrap_or(body_bytes);
@@ -142,7 +162,8 @@ impl Ingest {
                 self.disk_space.clone(),
                 self.node.config.data_directory.clone(),
             );
-            let sample = move || space.sample_disk(&directory, needed_bytes, body_bytes);
+            let sample =
+                move || space.sample_disk(&directory, needed_bytes, &site_reserves, body_bytes);
             if let Err(error) = run_blocking(sample).await {
                 tracing::warn!(%error, "cannot read the free space of the data directory");
             }

@@ -194,6 +194,7 @@ impl Ingest {
             .route(self, reads::handle_fetch)
             .route(self, unreachable::handle_silence)
             .route(self, held_bodies::handle_list)
+            .route(self, task_routes::handle_is_public)
             .route(self, proof_queue::handle_take)
     }
 
@@ -234,7 +235,9 @@ impl Ingest {
             uploads: limit_entries(uploads, |upload| upload.submission.bank),
             completed_upload_count: self.transfers.count_completed(),
             bank_polls: (self.replica.get()).map_or_else(Vec::new, |replica| {
-                let polls = self.bank_polls.list_polls(&replica.applied.read());
+                let polls = self
+                    .bank_polls
+                    .list_polls(&replica.applied.read(), received.view.get_copy_count());
                 limit_entries(polls, |poll| poll.submission.bank)
             }),
             is_saturated: self.upload_queue.has_backlog(),
@@ -249,6 +252,7 @@ impl Ingest {
             downloading_banks: group_by_task(limit_entries(downloads, |it| it.1)),
             is_disk_failing,
             blocked_tasks,
+            disk_reserve: *self.disk_space.own_reserve.lock(),
         }
     }
 

@@ -3,10 +3,14 @@
 use std::{collections::BTreeSet, convert::Infallible, sync::Arc};
 
 use proofgate_core::MAX_TASK_COUNT;
-use proofgate_transport::{Router, TaskRouters};
+use proofgate_transport::{Peer, Router, Status, TaskRouters};
 
 use super::Ingest;
-use crate::{delivery::Relay, node::Node};
+use crate::{
+    delivery::Relay,
+    node::{Node, to_retry},
+    rpc::IsPublicBlob,
+};
 
 /// Adds the routes of the default task, and returns a future that adds those of each task in the leader's view.
 pub(super) fn serve_tasks(
@@ -29,6 +33,18 @@ pub(super) fn serve_tasks(
             (states.changed().await).expect("the connection holds the sender");
         }
     }
+}
+
+/// Only coordinators serve a task that has ended.
+pub(super) async fn handle_is_public(
+    ingest: Arc<Ingest>,
+    _: Peer,
+    IsPublicBlob(task, blob): IsPublicBlob,
+) -> Result<bool, Status> {
+    let replica = (ingest.replica.get()).ok_or_else(|| to_retry("this node has no log"))?;
+    let replica = replica.get_task(task)?;
+    let state = replica.applied.read();
+    Ok(!state.has_ended() && state.list_public_blobs().any(|it| it == blob))
 }
 
 fn create_router(ingest: &Arc<Ingest>, node: &Arc<Node>) -> Router {

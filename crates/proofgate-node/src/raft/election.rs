@@ -97,6 +97,7 @@ impl Replica {
             ..
         }: RaftVote,
     ) -> Result<VoteResponse<RaftTypes>, Status> {
+        self.cancel_futile_resignation(candidate);
         self.check_not_resigned(candidate)?;
         let is_expired = self.network.timer.is_expired();
         // With a hung log, the candidate would depose the leader with the promise of a vote that cannot be stored.
@@ -119,6 +120,7 @@ impl Replica {
         leader: CoordinatorId,
         vote: &Vote,
     ) -> Result<(), Status> {
+        self.cancel_futile_resignation(leader);
         let (sender, is_current) = ((leader, vote.leader_id.term), *vote >= self.get_vote());
         (self.network.timer)
             .update_timer(|timer, now| timer.record_message(sender, is_current, now));
@@ -146,6 +148,25 @@ impl Replica {
     pub(super) fn accept_resignation(&self, leader: CoordinatorId, vote: &Vote) {
         if *vote == self.get_vote() {
             (self.network.timer).update_timer(|timer, now| timer.record_resignation(leader, now));
+        }
+    }
+
+    /// Follows `leader` again if it has resigned, and the connected voters cannot elect another.
+    fn cancel_futile_resignation(&self, leader: CoordinatorId) {
+        if self.check_not_resigned(leader).is_ok() {
+            return;
+        }
+        let membership = self.get_membership();
+        let can_vote = |raft_id: &&u64| {
+            **raft_id == self.get_raft_id()
+                || membership.get_node(raft_id).is_some_and(|owner| {
+                    owner.get_id() != leader
+                        && (self.network.control_client).is_connected(&owner.to_endpoint())
+                })
+        };
+        let mut configurations = membership.get_joint_config().iter();
+        if configurations.any(|voters| voters.iter().filter(can_vote).count() * 2 <= voters.len()) {
+            (self.network.timer).update_timer(|timer, _| timer.cancel_resignation());
         }
     }
 

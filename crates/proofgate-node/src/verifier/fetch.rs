@@ -219,6 +219,7 @@ mod tests {
         let holder = Principal::new(Role::Coordinator, 1);
         let ingest = IngestView {
             blocked_tasks: Vec::new(),
+            disk_reserve: None,
             endpoint: Endpoint {
                 principal: holder,
                 address: "127.0.0.1:0".into(),

@@ -137,26 +137,29 @@ impl LinkState {
 
     async fn connect_and_forward(&self, mut client: TcpStream) -> anyhow::Result<()> {
         let address = relay::read_connect_request(&mut client).await?;
-        self.wait_for_delivery(SYN_TIMEOUT).await;
         // Linux sizes a receive window by what is read in a round trip. Without a queue, the limit
         // would keep the window of a real connection far below the capacity of the link.
         let (round_trip, max_queue_delay) = match self.local_address {
             Some(_) => (self.round_trip, Duration::ZERO),
             None => (Duration::ZERO, 2 * self.round_trip),
         };
-        tokio::time::sleep(round_trip).await;
-        let mut server = match self.local_address {
-            Some(local_address) => {
-                let socket = relay::create_socket()?;
-                socket.bind((local_address, 0).into())?;
-                socket.connect(address.parse()?).await?
-            }
-            None => {
-                let server = TcpStream::connect(address).await?;
-                proofgate_transport::tune_socket(&server)?;
-                server
-            }
+        let connect = async {
+            self.wait_for_delivery(SYN_TIMEOUT).await;
+            tokio::time::sleep(round_trip).await;
+            Ok(match self.local_address {
+                Some(local_address) => {
+                    let socket = relay::create_socket()?;
+                    socket.bind((local_address, 0).into())?;
+                    socket.connect(address.parse()?).await?
+                }
+                None => {
+                    let server = TcpStream::connect(address).await?;
+                    proofgate_transport::tune_socket(&server)?;
+                    server
+                }
+            })
         };
+        let mut server = relay::connect_unless_closed(&client, connect).await?;
         relay::accept_connect_request(&mut client).await?;
         let ((client_reader, client_writer), (server_reader, server_writer)) =
             (client.split(), server.split());
@@ -218,5 +221,27 @@ impl LinkState {
                 None => _ = stops.changed().await,
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn stopped_link_closes_a_connection_attempt_that_its_bank_has_abandoned() {
+        let link = AccessLink::start(LinkShare::default(), None).unwrap();
+        link.schedule_stop(Stop::default());
+        let mut client = TcpStream::connect(link.get_address()).await.unwrap();
+        let request = format!("CONNECT {} HTTP/1.1\r\n\r\n", link.get_address());
+        client.write_all(request.as_bytes()).await.unwrap();
+        client.shutdown().await.unwrap();
+        let read = tokio::time::timeout(Duration::from_secs(30), client.read_u8()).await;
+        assert_eq!(
+            read.unwrap().unwrap_err().kind(),
+            io::ErrorKind::UnexpectedEof
+        );
     }
 }

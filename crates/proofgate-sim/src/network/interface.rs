@@ -65,8 +65,11 @@ impl Interface {
     ) -> anyhow::Result<()> {
         let is_bank = is_bank_address(client.peer_addr()?);
         let is_dropped = || is_bank && self.drops_bank_packets.load(Relaxed) != 0;
-        retransmit_until_delivered(SYN_TIMEOUT, is_dropped).await;
-        let mut server = relay::create_socket()?.connect(listen_address).await?;
+        let connect = async {
+            retransmit_until_delivered(SYN_TIMEOUT, is_dropped).await;
+            Ok(relay::create_socket()?.connect(listen_address).await?)
+        };
+        let mut server = relay::connect_unless_closed(&client, connect).await?;
         let ((client_reader, client_writer), (server_reader, server_writer)) =
             (client.split(), server.split());
         let limiters = [[&self.inbound], [&self.outbound]];

@@ -3,7 +3,7 @@
 use std::{convert::Infallible, io, net::SocketAddr, time::Duration};
 
 use tokio::{
-    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Interest},
     net::{
         TcpListener, TcpSocket, TcpStream,
         tcp::{ReadHalf, WriteHalf},
@@ -19,6 +19,7 @@ use super::limiter::{MAX_CHUNK_BYTES, RateLimiter};
 const WINDOW_BYTES: usize = 4 << 20;
 /// A larger buffer would take a whole body at once, and so hide the rate limit from its sender.
 const RECEIVE_BUFFER_BYTES: u32 = 128 * 1_024;
+const CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// One direction of a connection.
@@ -73,6 +74,26 @@ pub(super) async fn read_connect_request(client: &mut TcpStream) -> anyhow::Resu
         );
     }
     Ok(request.split(' ').nth(1).unwrap_or_default().to_owned())
+}
+
+/// Runs `connect`, unless `client` closes its connection first. A client repeats its dial every second while a server is
+/// silent, and each abandoned one would keep its sockets.
+pub(super) async fn connect_unless_closed<T>(
+    client: &TcpStream,
+    connect: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    let wait_until_closed = async {
+        // Unread bytes keep the socket ready.
+        while !client.ready(Interest::READABLE).await?.is_read_closed() {
+            tokio::time::sleep(CLOSE_CHECK_INTERVAL).await;
+        }
+        anyhow::bail!("the client has abandoned its connection")
+    };
+    tokio::select! {
+        biased;
+        result = connect => result,
+        result = wait_until_closed => result,
+    }
 }
 
 pub(super) async fn accept_connect_request(client: &mut TcpStream) -> io::Result<()> {

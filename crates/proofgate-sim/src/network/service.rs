@@ -144,7 +144,7 @@ impl NetworkState {
             destination.with_context(|| format!("{address} is not the address of a node"))?;
         let nodes = [source.node, destination.node];
         let admit_bytes = |_| self.wait_until_connected(nodes);
-        admit_bytes(0).await?;
+        relay::connect_unless_closed(&client, admit_bytes(0)).await?;
         let round_trip = self.topology.get_round_trip(nodes);
         if !round_trip.is_zero() {
             tokio::time::sleep(round_trip).await;

@@ -243,7 +243,11 @@ pub fn start_server(identity: Identity, address: SocketAddr, limits: BankLimits)
         .route(&state, async |_, _, Fail(message)| {
             Err(Status::aborted(message.expect("a message")))
         })
-        .route(&state, async |_, _, Hang()| std::future::pending().await)
+        .route(&state, async |state: Arc<State>, _, Hang()| {
+            let _running = state.is_gate_closed.subscribe();
+            std::future::pending().await
+        })
+        .mark_long_polls(&[Hang::PATH])
         .route(&state, async |state: Arc<State>, _, BlockThread()| {
             state.started_count.fetch_add(1, Relaxed);
             drop(futures::executor::block_on(state.thread_lock.read()));

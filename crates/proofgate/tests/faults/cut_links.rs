@@ -42,6 +42,43 @@ async fn leader_that_nobody_can_call_resigns() {
     cluster.assert_no_exits();
 }
 
+/// Three leases of its followers are three minutes, and no other coordinator can be elected without its vote.
+#[tokio::test]
+async fn leader_that_resigns_with_one_down_is_followed_again() {
+    let cluster = start_cluster(Setup::new(4, 0)).await;
+    let nodes = cluster.list_leader_first().await;
+    cluster.kill_nodes(&nodes[3..4]);
+    for &follower in &nodes[1..3] {
+        let directory = cluster.nodes.get_directory().get_node(follower);
+        (directory.update_config(|it| it.election_timeout = std::time::Duration::from_secs(60)))
+            .unwrap();
+        cluster.nodes.restart_node(follower).unwrap();
+        cluster.operate(Operation::Pause).await;
+    }
+    let leader = cluster.wait_for_leader().await;
+    let log_path = cluster
+        .nodes
+        .get_directory()
+        .get_node(leader)
+        .get_log_path();
+    let count_resignations = || {
+        std::fs::read_to_string(&log_path)
+            .unwrap()
+            .matches("resigning")
+            .count()
+    };
+    let initial_count = count_resignations();
+    block_calls(&cluster, &cluster.list_all_nodes(), &[leader]);
+    wait_until("the resignation", async || {
+        count_resignations() > initial_count
+    })
+    .await;
+    for caller in cluster.list_all_nodes() {
+        cluster.nodes.set_link_blocked(caller, leader, false);
+    }
+    cluster.run_round().await;
+}
+
 define_tests! {
     round_ends_although_no_majority_has_both_directions_to_the_leader: cut_both_directions(4);
     round_of_three_ends_although_no_follower_has_both_directions_to_the_leader: cut_both_directions(3);

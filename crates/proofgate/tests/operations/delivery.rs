@@ -82,6 +82,37 @@ async fn frozen_tensors_are_sent_once_and_stored_once() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn coordinator_that_has_missed_a_round_downloads_no_frozen_tensors() {
+    let cluster = start_cluster().await;
+    let (node, bank) = (
+        cluster.list_nodes(Role::Coordinator)[2],
+        cluster.open_bank(BankId(1)).unwrap(),
+    );
+    let wait_for_model = async || {
+        let (state, _) = bank.get_session().get_model_state(None).await.unwrap();
+        let directory = cluster.get_directory().get_node(node).get_data_path();
+        let path = directory.join(format!("blobs/{}.trained", state.model.hash));
+        wait_until("the coordinator has the model", async || path.exists()).await;
+    };
+    cluster.open_held_round().await;
+    wait_for_model().await;
+    cluster.kill_node(node);
+    take_part(&cluster, &bank).await;
+    cluster.start_node(node).unwrap();
+    wait_for_model().await;
+    let metrics = crate::support::fetch_path(cluster.get_monitor_address(node), "/metrics");
+    let received = (metrics.lines())
+        .filter(|it| it.starts_with("proofgate_traffic_bytes_total") && it.contains("received"));
+    let received_bytes: f64 = received
+        .map(|it| it.rsplit(' ').next().unwrap().parse::<f64>().unwrap())
+        .sum();
+    assert!(
+        (1.0..FROZEN_BYTES as f64).contains(&received_bytes),
+        "{received_bytes}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_node_streams_the_certified_result_and_the_leader_is_no_first_source() {
     let cluster = start_cluster().await;
     cluster.open_held_round().await;

@@ -22,6 +22,9 @@ use crate::{
     view::{IngestView, TaskView, View, is_up},
 };
 
+/// The blobs of a task's latest two or three rounds. The list goes to every node with every view.
+const MAX_LISTED_BLOB_COUNT: usize = 12;
+
 fn describe_task(state: &ClusterState, waits: Vec<RoundWait>) -> TaskView {
     let round = state.round.as_ref();
     let settings = round.map_or(&state.settings, |round| &round.settings);
@@ -41,7 +44,7 @@ fn describe_task(state: &ClusterState, waits: Vec<RoundWait>) -> TaskView {
         // Only coordinators serve a task that has ended.
         public_blobs: match state.has_ended() {
             true => Vec::new(),
-            false => state.list_public_blobs().collect(),
+            false => Vec::from_iter(state.list_public_blobs().take(MAX_LISTED_BLOB_COUNT)),
         },
         waits,
     }
@@ -202,6 +205,7 @@ impl Leader {
                         write_rate: load.write_rate,
                         idle_millicores: load.idle_millicores,
                         blocked_tasks: load.blocked_tasks.clone(),
+                        disk_reserve: load.disk_reserve.filter(|_| node.role == Role::Coordinator),
                         silent_ms,
                         capabilities: assessment.nodes[&node],
                         raft_id: load.raft_id.filter(|_| node.role == Role::Coordinator),

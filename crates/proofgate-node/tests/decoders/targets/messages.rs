@@ -29,7 +29,7 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     operator::Operate, operator::LoadModel, operator::GetStatus, operator::GetAdministration,
     rpc::Heartbeat, rpc::ProposeBatches, rpc::TakeProofs, rpc::ComputeFold, rpc::ReduceRange, rpc::LeaseWork, rpc::ReportVerdicts,
     rpc::AdmitUpload, rpc::ListHeldBodies, rpc::GetBankSilence, rpc::ReadBody, rpc::FetchProofs, rpc::SumRange, rpc::Propose,
-    rpc::GetReadIndex, rpc::FlushHeaders, rpc::CheckMaskClaims, rpc::ReleaseMaskSum,
+    rpc::IsPublicBlob, rpc::GetReadIndex, rpc::FlushHeaders, rpc::CheckMaskClaims, rpc::ReleaseMaskSum,
     rpc::EncryptMaskSum, rpc::StoreBlob,
     rpc::Join, rpc::GetWriteClaim, rpc::RaftAppend, rpc::RaftVote, rpc::RaftTransfer,
     rpc::RaftSnapshot, rpc::GetCommitteeChanges, rpc::ListRenewedClients, rpc::GetRestartOrder, rpc::GetRestart,
