@@ -9,60 +9,13 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import ArrayLike
 
 from proofgate import _native
-from proofgate.errors import QueryError
+from proofgate._columns import read_column, select_column
 from proofgate.model import Model
 from proofgate.reader import PromotedModel
 from proofgate.receipt import Receipt
-
-
-def _to_vector(name: str, values: Any) -> NDArray[Any]:
-    try:
-        # NumPy would turn the numbers in a list into texts, if it has one text.
-        array = np.asarray(values, object if isinstance(values, list | tuple) else None)
-    except (TypeError, ValueError, RuntimeError) as error:
-        raise QueryError(f"{name} cannot be converted to a NumPy array: {error}") from error
-    if array.ndim != 1:
-        raise QueryError(f"{name} has the shape {array.shape}; expected one value per record")
-    if np.ma.is_masked(values):
-        return np.where(np.ma.getmaskarray(values), None, array)  # type: ignore[call-overload, no-any-return]
-    return array
-
-
-def _is_missing(value: object) -> bool:
-    return value is None or type(value).__name__ == "NAType" or bool(value != value)
-
-
-def _encode_numbers(name: str, values: Any) -> bytes:
-    """Return `values` as float64, with NaN for a missing one."""
-    array = _to_vector(name, values)
-    if array.dtype.kind in "biuf":
-        return array.astype(np.float64).tobytes()
-    if array.dtype.kind != "O":
-        raise QueryError(f"{name} has the dtype {array.dtype}; expected numbers")
-    numbers = np.empty(len(array))
-    for index, value in enumerate(array):
-        try:
-            if isinstance(value, str | bytes):
-                raise TypeError
-            numbers[index] = np.nan if _is_missing(value) else float(value)
-        except (TypeError, ValueError, OverflowError):
-            raise QueryError(
-                f"{name} has {value!r:.80} at index {index}; expected a number"
-            ) from None
-    return numbers.tobytes()
-
-
-def _encode_texts(name: str, values: Any) -> list[str | None]:
-    texts: list[Any] = _to_vector(name, values).tolist()
-    for index, value in enumerate(texts):
-        if not isinstance(value, str):
-            if isinstance(value, np.ndarray) or not _is_missing(value):
-                raise QueryError(f"{name} has {value!r:.80} at index {index}; expected a text")
-            texts[index] = None
-    return texts
 
 
 class Query:
@@ -97,36 +50,32 @@ class Query:
     def _to_receipt(self, fields: tuple[str, str]) -> Receipt:
         return Receipt(self.round_number, fields[0], Path(fields[1]), None)
 
-    def _encode_columns(self, dataframe: Any) -> dict[str, bytes | list[str | None]]:
-        columns: dict[str, bytes | list[str | None]] = {}
-        for name, has_texts in self._native.list_columns().items():
-            try:
-                values = dataframe[name]
-            # Each library has its own exception for a missing column.
-            except Exception as error:
-                raise QueryError(f'the data has no column "{name}"') from error
-            encode = _encode_texts if has_texts else _encode_numbers
-            columns[name] = encode(f'column "{name}"', values)
-        return columns
-
     def answer(self, dataframe: Any) -> Receipt:
         """Answer a query for statistics from a data frame, or any mapping from names to columns."""
-        return self._to_receipt(self._native.answer_stats(self._encode_columns(dataframe)))
+        columns: dict[str, bytes | list[str | None]] = {}
+        for name, entry in self.specification.items() if self.kind == "stats" else ():
+            column, constants = (
+                select_column(dataframe, name),
+                entry["range"] or entry["categories"],
+            )
+            has_texts = isinstance(constants[0], str)
+            columns[name] = column.encode_texts() if has_texts else column.encode_numbers(constants)
+        return self._to_receipt(self._native.answer_stats(columns))
 
     def report_scores(self, labels: ArrayLike, scores: ArrayLike) -> Receipt:
         """Answer an evaluation with each record's label, 0 or 1, and its probability by `model`."""
-        arrays = _encode_numbers("labels", labels), _encode_numbers("scores", scores)
-        return self._to_receipt(self._native.report_scores(*arrays))
+        columns = read_column("labels", labels), read_column("scores", scores)
+        return self._to_receipt(
+            self._native.report_scores(*(it.encode_numbers() for it in columns))
+        )
 
     def answer_vector(self, values: ArrayLike, *, sensitivity: float) -> Receipt:
         """Answer with integers, which one record changes by an L2 norm of at most `sensitivity`.
 
         Derive `sensitivity` from the code that computes `values`, never from `specification`.
         """
-        array = _to_vector("values", np.asarray(values))
-        if not np.can_cast(array.dtype, np.int64):
-            raise QueryError(f"values has the dtype {array.dtype}; expected integers within int64")
-        encoded = array.astype(np.int64).tobytes()
+        array = np.asarray(values) if isinstance(values, list | tuple) else values
+        encoded = read_column("values", array).encode_integers()
         return self._to_receipt(self._native.answer_vector(encoded, sensitivity))
 
 

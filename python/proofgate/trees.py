@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from proofgate import _native
+from proofgate._columns import select_column
 from proofgate.bank import Bank
 from proofgate.errors import QueryError
 
@@ -73,5 +74,11 @@ def answer(bank: Bank, dataframe: Any, *, task: str = "trees") -> "Booster":
     `bank.toml` forbids the training; the open round got no answer.
     """
     booster, query = _create_booster(), bank._await_query_of_kind("trees", task)
-    booster.load_model(bytearray(query._native.train_trees(query._encode_columns(dataframe))))
+    names, label = (
+        [it["name"] for it in query.specification["features"]],
+        query.specification["label"],
+    )
+    columns = {name: select_column(dataframe, name).encode_feature() for name in sorted(names)}
+    columns[label] = select_column(dataframe, label).encode_numbers()
+    booster.load_model(bytearray(query._native.train_trees(columns)))
     return booster

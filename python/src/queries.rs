@@ -60,17 +60,6 @@ impl Query {
         self.asked.get_query().to_json()
     }
 
-    /// Returns whether each column of a query for statistics or trees has texts.
-    fn list_columns(&self) -> BTreeMap<&str, bool> {
-        match &self.asked.get_query().subject {
-            Subject::Stats(stats) => (stats.0.iter())
-                .map(|(name, it)| (&name[..], it.has_texts()))
-                .collect(),
-            Subject::Trees(trees) => trees.list_columns().map(|name| (name, false)).collect(),
-            _ => BTreeMap::new(),
-        }
-    }
-
     fn fetch_model(&self, py: Python<'_>) -> PyResult<PromotedModel> {
         run_call(py, self.bank.fetch_evaluated_model(&self.asked)).map(PromotedModel)
     }

@@ -25,6 +25,7 @@ pub use self::queries::QueryRound;
 use crate::{
     Accepted, Attachments, BankConfig, CertifiedRound, EndedRound, Error, ModelDelivery,
     PreparedSubmission, Round, SendOptions, Session, Update,
+    config::PolicySource,
     deadline::prepare_connections,
     delivery::ModelHolder,
     fingerprint::UpdateFingerprint,
@@ -48,7 +49,7 @@ struct BankState {
     store: Store,
     models: Arc<ModelHolder>,
     history: Mutex<History>,
-    policy: QueryPolicy,
+    policy: PolicySource,
     prover: OnceLock<Prover>,
 }
 
@@ -64,19 +65,23 @@ struct History {
 impl Bank {
     /// Loads the files that `config` names, and checks that the state directory is usable. It opens no connection.
     pub fn open(config: &BankConfig) -> Result<Self, Error> {
-        let policy = config.queries.clone();
+        let policy = PolicySource::from_config(config);
         Self::from_parts(Session::open(config)?, config.model_delivery, policy)
     }
 
     /// Creates a bank that makes its calls through `session`, and answers no query.
     pub fn from_session(session: Session, delivery: ModelDelivery) -> Result<Self, Error> {
-        Self::from_parts(session, delivery, QueryPolicy::default())
+        Self::from_parts(
+            session,
+            delivery,
+            PolicySource::Fixed(QueryPolicy::default()),
+        )
     }
 
     fn from_parts(
         session: Session,
         delivery: ModelDelivery,
-        policy: QueryPolicy,
+        policy: PolicySource,
     ) -> Result<Self, Error> {
         let session = session.require_role(Role::Bank)?;
         session.check_state_directory()?;

@@ -38,6 +38,33 @@ pub struct ClientConfig {
     /// The queries that a bank answers, and its budget.
     #[serde(skip_serializing_if = "QueryPolicy::is_default")]
     pub queries: QueryPolicy,
+    /// The file that [`Self::load`] has read, and its `queries`. A bank reads that table again for each answer, unless
+    /// the program has replaced `queries`.
+    #[serde(skip)]
+    pub loaded_policy: Option<(PathBuf, QueryPolicy)>,
+}
+
+/// Where a bank finds the policy that is in force.
+#[derive(Clone)]
+pub(crate) enum PolicySource {
+    Fixed(QueryPolicy),
+    File(PathBuf),
+}
+
+impl PolicySource {
+    pub fn from_config(config: &BankConfig) -> Self {
+        match &config.loaded_policy {
+            Some((path, policy)) if *policy == config.queries => Self::File(path.clone()),
+            _ => Self::Fixed(config.queries.clone()),
+        }
+    }
+
+    pub fn read_policy(&self) -> Result<QueryPolicy, FileError> {
+        match self {
+            Self::Fixed(policy) => Ok(policy.clone()),
+            Self::File(path) => Ok(BankConfig::load(path)?.queries),
+        }
+    }
 }
 
 /// How a bank obtains the next model. Both ways check its hash against the certificate.
@@ -89,6 +116,7 @@ impl Default for ClientConfig {
             model_delivery: ModelDelivery::default(),
             timeouts: Timeouts::default(),
             queries: QueryPolicy::default(),
+            loaded_policy: None,
         }
     }
 }
@@ -112,6 +140,7 @@ impl ClientConfig {
         ] {
             *relative = base_directory.join(&relative);
         }
+        config.loaded_policy = Some((file, config.queries.clone()));
         Ok(config)
     }
 

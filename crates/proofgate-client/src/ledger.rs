@@ -1,13 +1,16 @@
 //! A bank's durable record of the queries that it has answered, in all tasks and clusters of its state directory.
 
-use std::{fs::File, path::PathBuf};
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+};
 
 use proofgate_core::{Announcement, Digest, Statement};
 use proofgate_proto::FileError;
-use proofgate_query::{Query, QueryError, QueryKind, QueryPolicy};
+use proofgate_query::{Query, QueryError, QueryKind};
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Session, storage};
+use crate::{Error, Session, config::PolicySource, storage};
 
 /// A query that a bank has answered. It stays, and stays paid for, whatever becomes of its round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,10 +81,11 @@ impl Ledger {
     /// reveals one sum, so a second attempt under the same announcement is free.
     pub(crate) fn check_charge(
         &self,
-        policy: &QueryPolicy,
+        policy: &PolicySource,
         charge: Charge,
     ) -> Result<Vec<LedgerEntry>, Error> {
         let (mut entry, mut entries, path) = (charge.entry, self.list_entries()?, self.0.display());
+        let (policy, mut paid_rho) = (policy.read_policy()?, 0.0);
         let refuse = |message| Err(Error::Query(QueryError(message)));
         if let Some(index) = entries.iter().position(|it| it.query == entry.query) {
             let earlier = entries.remove(index);
@@ -97,7 +101,8 @@ impl Ledger {
                     earlier.round
                 ));
             }
-            entry.rho = (entry.rho.zip(earlier.rho)).map(|(new, old)| new.max(old));
+            paid_rho = earlier.rho.unwrap_or(0.0);
+            entry.rho = entry.rho.map(|rho| rho.max(paid_rho));
         } else if let Some(earlier) = entries.iter().rfind(|it| it.banks.is_some())
             && entry.banks.is_some_and(|it| Some(it) != earlier.banks)
             && !policy.allow_changed_banks
@@ -108,17 +113,76 @@ impl Ledger {
             ));
         }
         let spent_rhos = Vec::from_iter(entries.iter().filter_map(|earlier| earlier.rho));
-        policy.check_query(entry.kind, charge.required_rho, &spent_rhos)?;
+        policy.check_query(entry.kind, charge.required_rho, paid_rho, &spent_rhos)?;
         entries.push(entry);
         Ok(entries)
     }
 
-    /// Checks `charge` and records it durably, in one step for all processes of the bank.
-    pub(crate) fn add_charge(&self, policy: &QueryPolicy, charge: Charge) -> Result<(), Error> {
+    /// Excludes the bank's other threads and processes until the result is dropped.
+    fn acquire_lock(&self) -> Result<File, FileError> {
         let lock_path = self.0.with_extension("lock");
         let lock = File::create(&lock_path).and_then(|file| file.lock().map(|()| file));
-        let _lock = lock.map_err(|error| FileError::new(&lock_path, error))?;
+        lock.map_err(|error| FileError::new(&lock_path, error))
+    }
+
+    /// Checks `charge` and records it durably, in one step for all processes of the bank.
+    pub(crate) fn add_charge(&self, policy: &PolicySource, charge: Charge) -> Result<(), Error> {
+        let _lock = self.acquire_lock()?;
         let entries = self.check_charge(policy, charge)?;
         Ok(storage::replace_json(&self.0, &entries)?)
     }
+
+    /// Charges the level `level_index` of `level_count`, whose total is `charge`, and returns the digits to send.
+    ///
+    /// A level keeps its first `digits`, which the file at `path` holds. The rounds that repeat it have the same banks,
+    /// so their sums are equal, and any number of aborts reveals and costs as much as none.
+    pub(crate) fn charge_level(
+        &self,
+        policy: &PolicySource,
+        mut charge: Charge,
+        [level_index, level_count]: [u64; 2],
+        path: &Path,
+        digits: Vec<i16>,
+    ) -> Result<Vec<i16>, Error> {
+        let Some(rho) = charge.entry.rho else {
+            return self.add_charge(policy, charge).map(|()| digits);
+        };
+        let _lock = self.acquire_lock()?;
+        let answer = match storage::read_record::<LevelAnswer>(path)? {
+            Some(saved) if saved.level_index == level_index => saved,
+            Some(saved) if saved.level_index > level_index => {
+                let message =
+                    "another process of this bank has answered a later round of the training";
+                return Err(QueryError(message.into()).into());
+            }
+            // If the file is lost, the ledger may have this level already. Its new noise is then paid for again.
+            _ => {
+                let mut entries = self.list_entries()?.into_iter();
+                let earlier = entries.find(|it| it.query == charge.entry.query);
+                let paid_share = earlier.and_then(|it| it.rho).unwrap_or(0.0) / rho;
+                let earlier_count = (paid_share * level_count as f64).round() as u64;
+                LevelAnswer {
+                    level_index,
+                    paid_count: earlier_count.max(level_index) + 1,
+                    digits,
+                }
+            }
+        };
+        let compute_cost = |count| Some(rho * (count as f64 / level_count as f64));
+        charge.entry.rho = compute_cost(answer.paid_count);
+        charge.required_rho = compute_cost(answer.paid_count + level_count - level_index - 1);
+        let entries = self.check_charge(policy, charge)?;
+        storage::save_record(path, &answer)?;
+        storage::replace_json(&self.0, &entries)?;
+        Ok(answer.digits)
+    }
+}
+
+/// A bank's latest answer with noise in a training of trees.
+#[derive(Serialize, Deserialize)]
+struct LevelAnswer {
+    level_index: u64,
+    /// The number of levels that the training has cost, with this one.
+    paid_count: u64,
+    digits: Vec<i16>,
 }

@@ -5,7 +5,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use proofgate_core::{
-    AbortReason, Announcement, BankId, Consortium, Digest, Publication, RoundResult, Statement,
+    Announcement, BankId, Consortium, Publication, RoundResult, Statement,
     state::{AttachmentChange, Operation},
 };
 use proofgate_model::MAX_COORDINATE_BOUND;
@@ -47,16 +47,15 @@ pub(crate) fn create_attachment(query: &Query, round: u64) -> AttachmentChange {
     }
 }
 
-/// Returns the digest of the query that `operation` attaches, and its round.
-pub(crate) fn find_attached_query(operation: &Operation) -> Option<(Digest, u64)> {
+/// Returns the JSON of the query that `operation` attaches, and its round.
+pub(crate) fn find_attached_query(operation: &Operation) -> Option<(&[u8], u64)> {
     let Operation::Attach(AttachmentChange { settings, .. }) = operation else {
         return None;
     };
     match (settings.get(QUERY_SETTING)?, settings.get(ROUND_SETTING)?) {
-        (Some(SettingValue::Text(text)), Some(SettingValue::Integer(round))) => Some((
-            Digest::compute(text.as_bytes()),
-            u64::try_from(*round).ok()?,
-        )),
+        (Some(SettingValue::Text(text)), Some(SettingValue::Integer(round))) => {
+            Some((text.as_bytes(), u64::try_from(*round).ok()?))
+        }
         _ => None,
     }
 }
@@ -156,12 +155,41 @@ impl Session {
     /// Returns the query that the round of the verified `announcement` asks, if any.
     pub async fn fetch_query(&self, announcement: &Announcement) -> Result<Option<Query>, Error> {
         Ok(self
-            .fetch_asked_query(announcement)
+            .fetch_open_query(announcement)
             .await?
             .map(|it| it.query))
     }
 
-    pub(crate) async fn fetch_asked_query(
+    /// Does the same as [`Self::fetch_asked_query`], but leaves out a training that has ended before this round. An
+    /// operator can open more rounds than a training needs.
+    pub(crate) async fn fetch_open_query(
+        &self,
+        announcement: &Announcement,
+    ) -> Result<Option<AskedQuery>, Error> {
+        let Some(asked) = self.fetch_asked_query(announcement).await? else {
+            return Ok(None);
+        };
+        let (first_round, last_round) = (asked.first_round, announcement.round - 1);
+        let has_ended = self.has_query_ended(&asked.query, first_round, last_round);
+        Ok((!Box::pin(has_ended).await?).then_some(asked))
+    }
+
+    /// Returns whether the ended rounds from `first_round` to `last_round` have all sums of `query`.
+    async fn has_query_ended(
+        &self,
+        query: &Query,
+        first_round: u64,
+        last_round: u64,
+    ) -> Result<bool, Error> {
+        if last_round + 1 < first_round + query.count_rounds() {
+            return Ok(false);
+        }
+        let certificates = self.list_certificates(first_round, last_round).await?;
+        let published = (certificates.iter()).filter_map(|it| it.statement.get_publication());
+        Ok(published.count() as u64 >= query.count_rounds())
+    }
+
+    async fn fetch_asked_query(
         &self,
         announcement: &Announcement,
     ) -> Result<Option<AskedQuery>, Error> {
@@ -188,8 +216,7 @@ impl Session {
             tracing::warn!(
                 "round {round} was aborted, and the next one repeats its level: {reason}"
             );
-            // No majority seals a round that lacks a bank.
-            training.apply_abort(!matches!(reason, AbortReason::TooFewParticipants { .. }));
+            training.apply_abort();
             return Ok(training);
         }
         let result = Box::pin(self.fetch_query_result(&ended)).await?;

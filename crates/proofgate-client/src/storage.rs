@@ -379,7 +379,7 @@ fn decode_submission(record: &[u8]) -> Result<SavedSubmission, DecodeError> {
 }
 
 /// Reads a versioned record and checks its checksum. A missing file is `None`.
-fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, FileError> {
+pub(crate) fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, FileError> {
     read_checked(path, |record| {
         encoding::decode_versioned(FORMAT_VERSION, record)
     })
@@ -417,6 +417,12 @@ pub(crate) fn read_task_id(directory: &Path, name: &str) -> Result<Option<TaskId
 
 pub(crate) fn save_task_id(directory: &Path, name: &str, id: TaskId) -> Result<(), FileError> {
     replace_record(&get_task_path(directory, name), FORMAT_VERSION, &id)
+}
+
+/// Replaces the input of [`read_record`] at `path` atomically and durably.
+pub(crate) fn save_record(path: &Path, value: &impl Serialize) -> Result<(), FileError> {
+    replace_record(path, FORMAT_VERSION, value)?;
+    sync_parent(path).map_err(|error| FileError::new(path, error))
 }
 
 fn get_task_path(directory: &Path, name: &str) -> PathBuf {

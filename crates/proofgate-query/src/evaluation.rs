@@ -8,7 +8,6 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Estimate, QueryError,
     error::ensure,
-    estimate::INTERVAL_DEVIATIONS,
     layout::{Group, GroupSum},
     stats::count_indexes,
 };
@@ -18,6 +17,9 @@ const MAX_LOGIT: f64 = 30.0;
 const DENSE_LOGIT: f64 = 4.0;
 /// The error that the noise causes is measured by adding such noise this many times.
 const SIMULATION_COUNT: usize = 200;
+/// The half-width of the interval of an area or a point, in standard deviations. 1.96 would cover too little: the fit
+/// takes some noise for records, and a threshold is selected from the points whose noise has hidden false positives.
+const CURVE_DEVIATIONS: f64 = 2.6;
 
 /// Names the model that banks score their labeled records with.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,11 +41,11 @@ pub struct CurvePoint {
     /// The lower edge of a bin.
     pub threshold: f64,
     /// The share of the negatives that is flagged.
-    pub false_positive_rate: f64,
+    pub false_positive_rate: Estimate,
     /// The share of the positives that is flagged.
-    pub recall: f64,
+    pub recall: Estimate,
     /// The share of positives among the flagged records.
-    pub precision: f64,
+    pub precision: Estimate,
 }
 
 /// The result of an [`Evaluation`].
@@ -62,13 +64,19 @@ pub struct Curves {
 }
 
 impl Curves {
-    /// Returns the point with the highest recall whose false-positive rate is at most `rate`.
+    /// Returns the point with the highest recall whose estimated false-positive rate is at most `rate`.
     pub fn find_threshold(&self, rate: f64) -> Option<CurvePoint> {
         let allowed = self
             .points
             .iter()
-            .filter(|it| it.false_positive_rate <= rate);
-        let best = allowed.reduce(|best, it| if it.recall > best.recall { it } else { best });
+            .filter(|it| it.false_positive_rate.value <= rate);
+        let best = allowed.reduce(|best, it| {
+            if it.recall.value > best.recall.value {
+                it
+            } else {
+                best
+            }
+        });
         best.copied()
     }
 }
@@ -155,27 +163,61 @@ impl Evaluation {
         if let Some(areas) = areas.as_mut().filter(|_| sum.deviation > 0.0) {
             widen_areas(areas, &fitted, sum.deviation);
         }
-        let [negative_total, positive_total] = fitted.each_ref().map(|it| it.iter().sum::<f64>());
-        let (mut points, mut false_count, mut true_count) = (Vec::new(), 0.0, 0.0);
-        for (index, threshold) in self.list_edges().into_iter().rev().enumerate() {
-            let (negatives, positives) = (fitted[0][index], fitted[1][index]);
-            (false_count, true_count) = (false_count + negatives, true_count + positives);
-            if negatives + positives > 0.0 && areas.is_some() {
-                points.push(CurvePoint {
-                    threshold,
-                    false_positive_rate: false_count / negative_total,
-                    recall: true_count / positive_total,
-                    precision: true_count / (true_count + false_count),
-                });
-            }
-        }
         Curves {
             positive_count,
             negative_count,
             roc_auc: areas.map(|areas| areas[0]),
             pr_auc: areas.map(|areas| areas[1]),
-            points,
+            points: areas.map_or(Vec::new(), |_| self.list_points(sum, &fitted)),
         }
+    }
+
+    /// The values are those of the `fitted` counts, highest bin first. The intervals follow from the counts of `sum`.
+    fn list_points(&self, sum: &GroupSum, fitted: &[Vec<f64>; 2]) -> Vec<CurvePoint> {
+        let counts = sum.to_floats();
+        let noisy = <[_; 2]>::from(counts.split_at(self.bin_count));
+        let estimate_count = |value: f64, noisy: f64, bin_count: usize| {
+            let error = CURVE_DEVIATIONS * sum.deviation * (bin_count as f64).sqrt();
+            Estimate {
+                value: value.max(0.0),
+                low: (noisy - error).min(value).max(0.0),
+                high: (noisy + error).max(value).max(0.0),
+            }
+        };
+        let totals =
+            [0, 1].map(|label| [&fitted[label], noisy[label]].map(|it| it.iter().sum::<f64>()));
+        let (mut points, mut flagged) = (Vec::new(), [[0.0; 2]; 2]);
+        for (index, threshold) in self.list_edges().into_iter().rev().enumerate() {
+            let lower_count = self.bin_count - 1 - index;
+            let [negatives, positives] = [0, 1].map(|label| {
+                let ([value, noisy_count], total) = (&mut flagged[label], totals[label]);
+                *value += fitted[label][index];
+                *noisy_count += noisy[label][lower_count];
+                [
+                    estimate_count(*value, *noisy_count, index + 1),
+                    estimate_count(total[0] - *value, total[1] - *noisy_count, lower_count),
+                ]
+            });
+            if fitted[0][index] + fitted[1][index] > 0.0 {
+                points.push(CurvePoint {
+                    threshold,
+                    false_positive_rate: estimate_share(negatives),
+                    recall: estimate_share(positives),
+                    precision: estimate_share([positives[0], negatives[0]]),
+                });
+            }
+        }
+        points
+    }
+}
+
+/// Returns the share of the first of two counts in their positive total.
+fn estimate_share([own, other]: [Estimate; 2]) -> Estimate {
+    let divide = |own: f64, other: f64| if own > 0.0 { own / (own + other) } else { 0.0 };
+    Estimate {
+        value: divide(own.value, other.value),
+        low: divide(own.low, other.high),
+        high: divide(own.high, other.low),
     }
 }
 
@@ -229,8 +271,9 @@ fn compute_areas([negatives, positives]: &[Vec<f64>; 2]) -> Option<[Estimate; 2]
         }
         (false_count, true_count) = (next_false, next_true);
     }
-    let to_estimate =
-        |[value, low, high]: [f64; 3]| Estimate { value, low, high }.map(|it| it / true_count);
+    let to_estimate = |[value, low, high]: [f64; 3]| {
+        Estimate { value, low, high }.map(|it| (it / true_count).clamp(0.0, 1.0))
+    };
     (false_count >= 1.0 && true_count >= 1.0).then(|| sums.map(to_estimate))
 }
 
@@ -249,7 +292,7 @@ fn widen_areas(areas: &mut [Estimate; 2], fitted: &[Vec<f64>; 2], deviation: f64
         }
     }
     for (area, variance) in areas.iter_mut().zip(variances) {
-        let error = INTERVAL_DEVIATIONS * variance.sqrt();
+        let error = CURVE_DEVIATIONS * variance.sqrt();
         (area.low, area.high) = ((area.low - error).max(0.0), (area.high + error).min(1.0));
     }
 }

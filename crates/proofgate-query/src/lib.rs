@@ -3,6 +3,8 @@
 //! A bank turns its records into an [`Answer`], and [`Query::encode`] adds its noise and splits the values into digits.
 //! [`Query::decode`] reads the sum of those. `docs/queries.md` is the guide, and `journal/queries.md` the privacy argument.
 
+#[cfg(test)]
+mod coverage_tests;
 mod digits;
 mod error;
 mod estimate;

@@ -73,11 +73,13 @@ impl QueryPolicy {
         check_epsilon("queries.epsilon", self.epsilon)
     }
 
-    /// Checks that a query of `kind` may be answered at the cost `rho`, or exactly, after answers with `spent_rhos`.
+    /// Checks that a query of `kind` may be answered at the cost `rho`, or exactly, after other queries with `spent_rhos`.
+    /// Its earlier rounds have spent `paid_rho` of that cost.
     pub fn check_query(
         &self,
         kind: QueryKind,
         rho: Option<f64>,
+        paid_rho: f64,
         spent_rhos: &[f64],
     ) -> Result<(), QueryError> {
         ensure!(
@@ -95,7 +97,7 @@ impl QueryPolicy {
         ensure!(
             compute_delta(&rhos, self.epsilon)? <= DELTA,
             "the query would raise the spent epsilon from {:.3} to {:.3}; queries.epsilon in bank.toml is {}",
-            compute_epsilon(spent_rhos)?,
+            compute_epsilon(&[spent_rhos, &[paid_rho]].concat())?,
             compute_epsilon(&rhos)?,
             self.epsilon
         );
@@ -152,7 +154,7 @@ mod tests {
     fn policy_refuses_other_kinds_exact_answers_and_an_exceeded_budget() {
         let rho = compute_rho(DEFAULT_EPSILON).unwrap();
         let check = |policy: &QueryPolicy, rho, spent: &[f64]| {
-            (policy.check_query(QueryKind::Stats, rho, spent)).map_err(|error| error.0)
+            (policy.check_query(QueryKind::Stats, rho, 0.0, spent)).map_err(|error| error.0)
         };
         let mut policy = QueryPolicy::default();
         assert!(
@@ -174,6 +176,17 @@ mod tests {
         );
         assert!(check(&policy, Some(rho), &[f64::NAN]).is_err());
         assert!(check(&policy, Some(1e3), &[]).is_err());
+    }
+
+    #[test]
+    fn refusal_of_a_training_states_what_its_earlier_rounds_have_spent() {
+        let policy = QueryPolicy {
+            allow: vec![QueryKind::Trees],
+            ..QueryPolicy::default()
+        };
+        let [paid_rho, rho] = [7.0, 9.0].map(|epsilon| compute_rho(epsilon).unwrap());
+        let error = policy.check_query(QueryKind::Trees, Some(rho), paid_rho, &[]);
+        assert!(error.unwrap_err().0.contains("from 7.000 to 9.000"));
     }
 
     #[test]

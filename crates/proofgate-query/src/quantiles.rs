@@ -46,18 +46,28 @@ impl Buckets {
             below + (above - below) * (rank - rank.floor())
         };
         let rank = level * (cumulative[last] - 1.0);
-        let below_count = find_index(rank) as f64;
-        let variance = below_count * (1.0 - level).powi(2)
-            + (counts.len() as f64 - below_count) * level.powi(2);
-        let error = INTERVAL_DEVIATIONS * deviation * variance.sqrt();
         let select_middle = |low: f64, high: f64| match low * high > 0.0 {
             true => (low + high) / 2.0,
             false => 0.0,
         };
+        let value = interpolate(rank, select_middle);
+        if deviation == 0.0 {
+            let [low, high] = [f64::min, f64::max].map(|select| interpolate(rank, select));
+            return Estimate { value, low, high };
+        }
+        // The interval has every edge whose count of lower records is within its own error of the rank. The error at the
+        // estimate would not do, since noise that has moved the estimate to an outer bucket is small there.
+        let compute_error = |index: usize| {
+            let variance =
+                (index + 1) as f64 * (1.0 - level).powi(2) + (last - index) as f64 * level.powi(2);
+            INTERVAL_DEVIATIONS * deviation * variance.sqrt()
+        };
+        let low_index = (0..last).find(|&it| cumulative[it] + compute_error(it) > rank);
+        let high_index = (0..last).rfind(|&it| cumulative[it] - compute_error(it) < rank + 1.0);
         Estimate {
-            value: interpolate(rank, select_middle),
-            low: interpolate(rank - error, f64::min),
-            high: interpolate(rank + error, f64::max),
+            value,
+            low: self.0[low_index.unwrap_or(last)].min(value),
+            high: self.0[high_index.map_or(1, |it| it + 2)].max(value),
         }
     }
 }

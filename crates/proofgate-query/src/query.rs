@@ -69,6 +69,17 @@ pub enum Answer {
     Vector { values: Vec<i64>, sensitivity: f64 },
 }
 
+impl Answer {
+    /// Returns the number of records, or of the values of a vector.
+    pub fn count_rows(&self) -> usize {
+        match self {
+            Self::Stats(columns) => columns.values().map(Column::count_rows).max().unwrap_or(0),
+            Self::Evaluation { labels, .. } => labels.len(),
+            Self::Vector { values, .. } => values.len(),
+        }
+    }
+}
+
 /// What the sum of the answers says.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct QueryResult {
@@ -137,6 +148,7 @@ impl Query {
     pub fn parse_stats(text: &str) -> Result<Self, QueryError> {
         let file: StatsFile =
             toml::from_str(text).map_err(|error| QueryError(error.to_string()))?;
+        file.columns.check_exact_categories()?;
         Self::new(Subject::Stats(file.columns), file.epsilon, file.exact)?
             .with_options(file.name, file.max_records)
     }

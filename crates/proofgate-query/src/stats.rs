@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Estimate, QueryError,
     error::ensure,
+    estimate::INTERVAL_DEVIATIONS,
     layout::{Group, GroupSum},
     quantiles::Buckets,
 };
@@ -16,6 +17,8 @@ use crate::{
 const LIMB_BITS: usize = 40;
 /// The limit on the magnitude of a range, and the inverse of that on its width.
 const MAX_MAGNITUDE: f64 = 1e18;
+/// From this magnitude on, neighboring integers are equal as `f64`.
+const MIN_INEXACT_INTEGER: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 
 /// What is asked about each column, by name.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -157,9 +160,19 @@ impl Grid {
         });
         let mean = (&first + RBig::from(self.center)).to_f64().value();
         let variance = (&second - &first * &first).to_f64().value();
-        // The errors are those of the linear terms in the three independent noises.
         let [first, second] = [first, second].map(|moment| moment.to_f64().value());
-        let mean_error = sums[0].deviation.hypot(first * count_deviation) / count;
+        // Fieller's interval has every mean that the noisy sum and count allow. If the count may be 0, that is any.
+        let share = (INTERVAL_DEVIATIONS * count_deviation / count).powi(2);
+        let sum_deviation =
+            (sums[0].deviation * (1.0 - share).sqrt()).hypot(first * count_deviation);
+        let [low, high] = [-1.0, 1.0].map(|sign| match share < 1.0 {
+            true => {
+                mean + (first * share + sign * INTERVAL_DEVIATIONS * sum_deviation / count)
+                    / (1.0 - share)
+            }
+            false => sign * f64::INFINITY,
+        });
+        // This is the error of the linear terms in the three independent noises.
         let variance_error = (sums[1].deviation.hypot(2.0 * first * sums[0].deviation))
             .hypot((2.0 * first * first - second) * count_deviation)
             / count;
@@ -168,7 +181,14 @@ impl Grid {
             (variance * count / (count - 1.0)).sqrt() / self.steps_per_unit
         };
         [
-            Some(Estimate::from_deviation(mean, mean_error).map(|it| it / self.steps_per_unit)),
+            Some(
+                Estimate {
+                    value: mean,
+                    low,
+                    high,
+                }
+                .map(|it| it / self.steps_per_unit),
+            ),
             (count >= 2.0)
                 .then(|| Estimate::from_deviation(variance, variance_error).map(to_deviation)),
         ]
@@ -226,6 +246,17 @@ impl ColumnSpec {
         Ok(())
     }
 
+    /// It is no part of [`Self::validate`], since the stored results of such queries must stay readable.
+    fn check_exact_categories(&self) -> Result<(), QueryError> {
+        for category in &self.categories {
+            ensure!(
+                !matches!(category, Category::Number(it) if it.abs() >= MIN_INEXACT_INTEGER),
+                "categories has a number of about {category}, which cannot be told from its neighbors; expected a magnitude below 2^53, so write such ids as texts, in quotation marks"
+            );
+        }
+        Ok(())
+    }
+
     fn create_buckets(&self) -> Option<Buckets> {
         let range = self.range.filter(|_| !self.quantiles.is_empty())?;
         let resolution = (self.resolution).unwrap_or(((range[1] - range[0]) / 1e6).min(0.01));
@@ -251,6 +282,7 @@ impl ColumnSpec {
     }
 
     fn encode(&self, column: &Column) -> Result<Vec<IBig>, QueryError> {
+        self.check_exact_categories()?;
         let category_count = 2 + self.categories.len();
         let categories = self.categories.iter().zip(2..);
         match (column, self.range) {
@@ -352,6 +384,11 @@ impl Stats {
             "no column is named; expected tables such as [columns.amount]"
         );
         (self.0.iter()).try_for_each(|(name, spec)| spec.validate().map_err(name_column(name)))
+    }
+
+    pub(crate) fn check_exact_categories(&self) -> Result<(), QueryError> {
+        (self.0.iter())
+            .try_for_each(|(name, it)| it.check_exact_categories().map_err(name_column(name)))
     }
 
     pub(crate) fn list_groups(&self, max_records: u64) -> Vec<Group> {

@@ -176,6 +176,10 @@ fn invalid_specifications_and_answers_are_named() {
         ),
         ("[columns.x]\ncategories = [1, \"a\"]", "all texts or all"),
         ("[columns.x]\ncategories = [\"a\", \"a\"]", "has a twice"),
+        (
+            "[columns.x]\ncategories = [9007199254740993]",
+            "write such ids as texts",
+        ),
         ("epsilon = 0\n[columns.x]\nrange = [0, 1]", "epsilon is 0"),
         (
             "epsilon = 1\nexact = true\n[columns.x]\nrange = [0, 1]",
@@ -353,7 +357,7 @@ fn exact_curves_match_the_pooled_scores() {
             .filter(|it| it.0 == 0.0 && it.1 >= point.threshold);
         let rate = flagged.count() as f64 / curves.negative_count.value;
         assert!(
-            rate == point.false_positive_rate && (0.008..=0.01).contains(&rate),
+            rate == point.false_positive_rate.value && (0.008..=0.01).contains(&rate),
             "{point:?}"
         );
     }
@@ -368,7 +372,7 @@ fn curves_with_noise_state_their_error() {
         assert!(
             curves
                 .points
-                .is_sorted_by_key(|it| (it.recall, it.false_positive_rate))
+                .is_sorted_by_key(|it| (it.recall.value, it.false_positive_rate.value))
         );
         assert!(areas[0].0.high - areas[0].0.low < 0.2, "{areas:?}");
     }

@@ -2,23 +2,23 @@
 
 use std::{collections::BTreeMap, path::PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::Args;
-use csv::{ReaderBuilder, Trim};
 use proofgate_client::{Bank, QUERY_TASK_NAME, TREE_TASK_NAME};
 use proofgate_core::BlobRef;
-use proofgate_query::{Answer, Column, Subject};
+use proofgate_query::{Answer, Subject};
 
 use crate::{
     client_options::ClientOptions,
     files::{check_writable, read_bytes},
     output::print_line,
     query_report::write_trees,
+    records_file::RecordsFile,
 };
 
 #[derive(Args)]
 pub struct AnswerOptions {
-    /// A CSV file with a header and a row for each record. Cells are trimmed, and an empty one is a missing value
+    /// A CSV file with a header and a row for each record. Cells are trimmed, and an empty one or NA is a missing value
     data: PathBuf,
     /// Answer an evaluation of this file from `model get --tag`, with the columns `label` and `score` [default: answer a query for statistics]
     #[arg(long, value_name = "FILE")]
@@ -30,56 +30,24 @@ pub struct AnswerOptions {
     client: ClientOptions,
 }
 
-/// Returns the result of `parse` for each cell of the column `name`.
-fn read_column<T>(csv: &[u8], name: &str, parse: fn(&str) -> Option<T>) -> anyhow::Result<Vec<T>> {
-    let mut reader = ReaderBuilder::new().trim(Trim::All).from_reader(csv);
-    let headers = reader.headers()?.clone();
-    let mut indexes = (0..headers.len()).filter(|&index| &headers[index] == name);
-    let index = indexes.next().with_context(|| {
-        let found = Vec::from_iter(headers.iter().take(20));
-        format!("it has no column {name:?}; its first line, split at commas, begins with {found:?}")
-    })?;
-    ensure!(indexes.next().is_none(), "it has two columns {name:?}");
-    let (mut values, mut record) = (Vec::new(), csv::StringRecord::new());
-    while reader.read_record(&mut record)? {
-        let (cell, row) = (&record[index], values.len() + 1);
-        let describe = || format!("column {name:?} has {cell:?} in row {row}; expected a number");
-        values.push(parse(cell).with_context(describe)?);
-    }
-    Ok(values)
-}
+/// The columns of an evaluation.
+const SCORE_COLUMNS: [&str; 2] = ["label", "score"];
 
-fn parse_number(cell: &str) -> Option<f64> {
-    match cell {
-        "" => Some(f64::NAN),
-        "true" | "True" | "TRUE" => Some(1.0),
-        "false" | "False" | "FALSE" => Some(0.0),
-        text => text.parse().ok(),
-    }
-}
-
-fn read_answer(csv: &[u8], subject: &Subject) -> anyhow::Result<Answer> {
+fn read_answer(file: &RecordsFile, subject: &Subject) -> anyhow::Result<Answer> {
     let Subject::Stats(stats) = subject else {
-        return Ok(Answer::Evaluation {
-            labels: read_column(csv, "label", parse_number)?,
-            scores: read_column(csv, "score", parse_number)?,
-        });
+        let [labels, scores] = SCORE_COLUMNS.map(|name| file.read_numbers(name));
+        let (labels, scores) = (labels?, scores?);
+        return Ok(Answer::Evaluation { labels, scores });
     };
-    let parse_text = |cell: &str| Some((!cell.is_empty()).then(|| cell.to_owned()));
-    let mut columns = BTreeMap::new();
-    for (name, spec) in &stats.0 {
-        let column = match spec.has_texts() {
-            true => Column::Texts(read_column(csv, name, parse_text)?),
-            false => Column::Numbers(read_column(csv, name, parse_number)?),
-        };
-        columns.insert(name.clone(), column);
-    }
-    Ok(Answer::Stats(columns))
+    let columns =
+        (stats.0.iter()).map(|(name, spec)| Ok((name.clone(), file.read_column(name, spec)?)));
+    Ok(Answer::Stats(columns.collect::<anyhow::Result<_>>()?))
 }
 
 impl AnswerOptions {
     pub async fn run(self) -> anyhow::Result<()> {
-        let csv = read_bytes(&self.data)?;
+        let bytes = read_bytes(&self.data)?;
+        let file = RecordsFile::new(&bytes);
         if let Some(path) = &self.trees {
             check_writable(path)?;
             print_line(
@@ -101,13 +69,16 @@ impl AnswerOptions {
             let (query, round) = (asked.get_query(), asked.get_round().get_number());
             match (&query.subject, &model_hash) {
                 (Subject::Trees(trees), _) if let Some(path) = &self.trees => {
-                    let read =
-                        |name: &str| Ok((name.into(), read_column(&csv, name, parse_number)?));
+                    let read = |name: &str| Ok((name.into(), file.read_numbers(name)?));
                     let columns = trees
                         .list_columns()
                         .map(read)
                         .collect::<anyhow::Result<_>>();
-                    let columns = columns.with_context(describe_failure)?;
+                    let columns: BTreeMap<_, _> = columns.with_context(describe_failure)?;
+                    print_line(format_args!(
+                        "answering from {} rows",
+                        columns[&trees.label].len()
+                    ))?;
                     return write_trees(path, &bank.train_trees(&asked, columns).await?);
                 }
                 (Subject::Stats(_), None) if self.trees.is_none() => break asked,
@@ -119,6 +90,20 @@ impl AnswerOptions {
                     );
                     break asked;
                 }
+                (Subject::Evaluation(evaluation), None)
+                    if self.trees.is_none() && file.has_columns(SCORE_COLUMNS) =>
+                {
+                    bail!(
+                        "round {round} asks for an evaluation, which needs --model with the file of `proofgate model get --tag {:?} --task {:?}`",
+                        evaluation.tag,
+                        evaluation.task
+                    )
+                }
+                (Subject::Trees(trees), None) if file.has_columns(trees.list_columns()) => {
+                    bail!(
+                        "round {round} trains trees, which needs --trees with a file for the model"
+                    )
+                }
                 _ => {
                     tracing::warn!(round, kind = %query.get_kind(), "skipping a query of another kind; an evaluation needs --model, trees need --trees, and statistics neither")
                 }
@@ -126,7 +111,8 @@ impl AnswerOptions {
             min_round = round + 1;
         };
         let answer =
-            read_answer(&csv, &asked.get_query().subject).with_context(describe_failure)?;
+            read_answer(&file, &asked.get_query().subject).with_context(describe_failure)?;
+        print_line(format_args!("answering from {} rows", answer.count_rows()))?;
         let round = bank.answer_query(&asked, answer).await?.receipt.get_round();
         print_line(format_args!(
             "the answer is accepted in round {round}; its receipt is {}",

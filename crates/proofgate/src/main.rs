@@ -23,6 +23,7 @@ mod node;
 mod operator;
 mod output;
 mod query_report;
+mod records_file;
 mod report;
 mod runtime;
 mod salvage;

@@ -111,9 +111,9 @@ pub fn print_result(result: &QueryResult) -> anyhow::Result<()> {
 /// Returns an SVG image with the ROC curve and the precision-recall curve.
 pub fn draw_curves(curves: &Curves) -> String {
     let list_points = |select: fn(&CurvePoint) -> (f64, f64)| curves.points.iter().map(select);
-    let roc = [(0.0, 0.0)]
-        .into_iter()
-        .chain(list_points(|it| (it.false_positive_rate, it.recall)));
+    let roc = [(0.0, 0.0)].into_iter().chain(list_points(|it| {
+        (it.false_positive_rate.value, it.recall.value)
+    }));
     let plots = [
         draw_plot(
             ["ROC-AUC", "false-positive rate", "recall"],
@@ -123,7 +123,7 @@ pub fn draw_curves(curves: &Curves) -> String {
         draw_plot(
             ["PR-AUC", "recall", "precision"],
             curves.pr_auc,
-            list_points(|it| (it.recall, it.precision)),
+            list_points(|it| (it.recall.value, it.precision.value)),
         ),
     ];
     let side = PLOT_SIZE + 2.0 * MARGIN;

@@ -65,7 +65,7 @@ impl Bank {
             match self
                 .0
                 .session
-                .fetch_asked_query(&round.announcement.statement)
+                .fetch_open_query(&round.announcement.statement)
                 .await
             {
                 Ok(Some(asked)) => return Ok(QueryRound { round, asked }),

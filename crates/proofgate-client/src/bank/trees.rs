@@ -9,7 +9,7 @@ use super::{Bank, QueryRound};
 use crate::{Error, Ledger, LedgerEntry, ledger::Charge, run_blocking, run_computation};
 
 impl QueryRound {
-    /// Returns what answering this round costs, in `training` over the records with `records_digest`.
+    /// Returns what all of `training` costs over the records with `records_digest`, if this round may continue it.
     ///
     /// A child's histogram is a part of its parent's, and successive trees have similar ones. So two sums over different
     /// sets of banks would reveal the banks in which those differ.
@@ -27,26 +27,24 @@ impl QueryRound {
         } = self.round.announcement.statement;
         let asked = &self.asked;
         training.check_round(round, &asked.query, asked.first_round)?;
-        if min_participants < bank_count.max(asked.banks.len() as u32) {
+        // A higher value would lower this bank's share of the noise, which later rounds may repeat.
+        if min_participants != bank_count.max(asked.banks.len() as u32) {
             return Err(QueryError(format!(
                 "round {round} has min_participants {min_participants}, but trees need all {bank_count} banks in every sum"
             )));
         }
-        let (banks, costs) = (
-            Digest::compute(&encoding::encode(&*asked.banks)),
-            training.compute_costs(),
-        );
+        let banks = Digest::compute(&encoding::encode(&*asked.banks));
         let scope = (cluster_id, banks, records_digest);
         Ok(Charge {
             entry: LedgerEntry {
                 query: Digest::compute(&asked.query.to_json()),
                 kind: asked.query.get_kind(),
-                rho: costs.map(|[spent, _]| spent),
+                rho: asked.query.rho,
                 round: asked.first_round,
                 announcement: Digest::compute(&encoding::encode(&scope)),
                 banks: Some(banks),
             },
-            required_rho: costs.map(|[_, total]| total),
+            required_rho: asked.query.rho,
         })
     }
 }
@@ -68,18 +66,20 @@ impl Bank {
             Ok::<_, QueryError>((records, digest))
         })
         .await?;
+        let mut answer_path = None;
         loop {
             let number = asked.round.get_number();
             while training.get_next_round() < number && training.count_remaining_rounds() > 0 {
                 training = session.follow_training(training).await?;
             }
             if training.count_remaining_rounds() == 0 {
+                if let Some(path) = answer_path {
+                    // A training without noise has no such file, and one that stays is never read.
+                    _ = run_blocking(move || std::fs::remove_file(path)).await;
+                }
                 return Ok(training);
             }
             let charge = asked.create_charge(&training, records_digest)?;
-            let bank = self.clone();
-            run_blocking(move || Ledger::new(&bank.0.session).add_charge(&bank.0.policy, charge))
-                .await?;
             let values;
             let announcement = asked.round.announcement.clone();
             (training, records, values) = run_computation(move || {
@@ -92,7 +92,29 @@ impl Bank {
                 (training, records, values)
             })
             .await;
-            match Box::pin(self.submit_answer(&asked.round, values?)).await {
+            let LedgerEntry {
+                query,
+                round,
+                announcement: scope,
+                ..
+            } = charge.entry;
+            let key = Digest::compute(&encoding::encode(&(query, round, scope)));
+            let path = session.get_directory().join(format!("level-{key}.bin"));
+            answer_path = Some(path.clone());
+            let (bank, level_count) = (self.clone(), asked.asked.query.count_rounds());
+            let level = [level_count - training.count_remaining_rounds(), level_count];
+            let mut values = run_blocking(move || {
+                Ledger::new(&bank.0.session).charge_level(
+                    &bank.0.policy,
+                    charge,
+                    level,
+                    &path,
+                    values?,
+                )
+            })
+            .await?;
+            values.resize(asked.round.announcement.statement.plan.dimension, 0);
+            match Box::pin(self.submit_answer(&asked.round, values)).await {
                 // The round is then aborted, and the next one asks again.
                 Err(Error::Refused(refusal)) => {
                     tracing::warn!(round = number, %refusal, "the answer was refused")

@@ -1,13 +1,16 @@
 //! Asks queries, in a task whose rounds sum integers and leave its model unchanged.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use proofgate_core::{
     BankId, Digest, PublicKey, RoundSettings,
     state::{Operation, OrderedState},
 };
 use proofgate_model::{MAX_COORDINATE_BOUND, Model, OptimizerState, TrainingSettings};
-use proofgate_query::{Query, QueryError, QueryResult, TreeTraining, Trees};
+use proofgate_query::{Query, QueryError, QueryResult, Subject, TreeTraining, Trees};
 
 use super::{Operator, get_model_files};
 use crate::{
@@ -42,6 +45,8 @@ pub struct QueryTask {
     /// The latest entry of `rounds`.
     attached: Option<(Digest, u64)>,
     dimension: usize,
+    /// Its banks, with those that `setup` enrolls.
+    banks: BTreeSet<BankId>,
     /// What must be ordered before the next query.
     setup: Vec<Operation>,
 }
@@ -157,21 +162,61 @@ impl Operator {
         if loaded.is_none_or(|(ordered, _)| ordered.settings != settings) {
             setup.push(Operation::Configure(settings));
         }
+        let orders = ordered.iter().flat_map(|it| it.chain.get_orders());
+        let queries =
+            Vec::from_iter(orders.filter_map(|it| find_attached_query(&it.statement.operation)));
+        let mut roster = BTreeSet::from_iter(banks.iter().map(|it| it.0));
+        if !roster.is_empty() {
+            let earlier = queries.iter().filter_map(|it| Query::from_json(it.0).ok());
+            self.check_readers(earlier.collect(), &roster).await?;
+        }
+        roster.extend(ordered.iter().flat_map(|it| it.roster.banks.keys()));
         setup.extend((!banks.is_empty()).then_some(Operation::Enroll(banks)));
         if loaded.is_none() {
             let (model, optimizer_state) = create_query_model(dimension)?;
             setup.push(Operation::from_model(&model, &optimizer_state)?);
         }
-        let orders = ordered.iter().flat_map(|it| it.chain.get_orders());
-        let rounds =
-            Vec::from_iter(orders.filter_map(|it| find_attached_query(&it.statement.operation)));
+        let rounds = Vec::from_iter(
+            queries
+                .iter()
+                .map(|&(json, round)| (Digest::compute(json), round)),
+        );
         Ok(QueryTask {
             operator,
             attached: rounds.last().copied(),
             rounds: rounds.into_iter().collect(),
             dimension,
+            banks: roster,
             setup,
         })
+    }
+
+    /// Checks that `banks` are members of each task whose model one of `queries` evaluates. A task's banks read all of its
+    /// queries and results, and a further task is private.
+    async fn check_readers(
+        &self,
+        queries: Vec<Query>,
+        banks: &BTreeSet<BankId>,
+    ) -> Result<(), Error> {
+        let names = queries.into_iter().filter_map(|it| match it.subject {
+            Subject::Evaluation(evaluation) => Some(evaluation.task),
+            _ => None,
+        });
+        for name in BTreeSet::from_iter(names) {
+            let roster = self
+                .select_task(&name)
+                .await?
+                .get_administration()
+                .await?
+                .roster;
+            if let Some(bank) = banks.iter().find(|it| !roster.banks.contains_key(it)) {
+                let members = Vec::from_iter(roster.banks.keys().map(BankId::to_string)).join(",");
+                return Err(refuse(format!(
+                    "bank {bank} is no member of the task {name:?}, but would read its evaluation. That needs its own task for queries, as with `--query-task {name}-queries --banks {members}`"
+                )));
+            }
+        }
+        Ok(())
     }
 }
 
@@ -208,6 +253,9 @@ impl QueryTask {
     /// Returns the round that would ask `query`, and the operations for that.
     pub async fn plan_query(&self, query: &Query) -> Result<(u64, Vec<Operation>), Error> {
         query.check_dimension(self.dimension)?;
+        self.operator
+            .check_readers(vec![query.clone()], &self.banks)
+            .await?;
         let (round, is_ordered) = self.find_next_round().await?;
         if is_ordered {
             return Err(refuse(format!(

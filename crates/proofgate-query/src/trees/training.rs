@@ -24,8 +24,6 @@ pub struct TreeTraining {
     next_round: u64,
     /// The number of sums so far.
     level_count: usize,
-    /// The number of aborted rounds whose sum may be known.
-    exposed_count: usize,
     participant_count: Option<u32>,
     /// The share of positive labels, which the first sum gives.
     pub(super) base_score: Option<f32>,
@@ -51,7 +49,6 @@ impl TreeTraining {
             first_round,
             next_round: first_round,
             level_count: 0,
-            exposed_count: 0,
             participant_count: None,
             base_score: None,
             complete_trees: Vec::new(),
@@ -70,13 +67,6 @@ impl TreeTraining {
         (self.trees.count_levels() - self.level_count) as u64
     }
 
-    /// Returns the cost of the answers up to the next round's, and that of all answers; `None` without noise.
-    pub fn compute_costs(&self) -> Option<[f64; 2]> {
-        let (rho, total_count) = (self.query.rho?, self.trees.count_levels());
-        let counts = [self.level_count + 1, total_count].map(|it| it + self.exposed_count);
-        Some(counts.map(|count| rho * (count as f64 / total_count as f64)))
-    }
-
     /// Checks that `round`, which asks `query` since `first_round`, is the next one of this training.
     pub fn check_round(
         &self,
@@ -92,11 +82,9 @@ impl TreeTraining {
         Ok(())
     }
 
-    /// Applies the abort of the next round. The following one asks for the same level, and if the aborted sum
-    /// `may_be_known`, banks pay for both.
-    pub fn apply_abort(&mut self, may_be_known: bool) {
+    /// Applies the abort of the next round. The following one asks for the same level.
+    pub fn apply_abort(&mut self) {
         self.next_round += 1;
-        self.exposed_count += usize::from(may_be_known);
     }
 
     /// Applies the `result` of the next round.

@@ -1,11 +1,30 @@
 //! Writes trees in the JSON format of XGBoost.
 
-use serde_json::{Value, json};
+use std::io;
+
+use serde::Serialize;
+use serde_json::{Serializer, Value, json, ser::Formatter};
 
 use super::{
     TreeTraining,
     splits::{Node, Split},
 };
+
+/// No value is below this threshold, not even an infinite one. It is `-inf` as an `f32`, which JSON cannot express.
+const LOWEST_THRESHOLD: f64 = -1e39;
+
+/// Writes each float as XGBoost does: as the shortest digits of an `f32`, with an exponent. XGBoost reads longer ones
+/// with `strtof`, which stops at the point under a locale with a decimal comma.
+struct FloatFormatter;
+
+impl Formatter for FloatFormatter {
+    fn write_f64<W: io::Write + ?Sized>(&mut self, writer: &mut W, value: f64) -> io::Result<()> {
+        match value as f32 {
+            narrow if narrow.is_finite() => write!(writer, "{narrow:E}"),
+            _ => write!(writer, "{value:E}"),
+        }
+    }
+}
 
 impl TreeTraining {
     /// Returns the complete trees as a file that XGBoost loads. Equal sums give equal bytes.
@@ -34,12 +53,30 @@ impl TreeTraining {
             },
             "objective": {"name": "binary:logistic", "reg_loss_param": {"scale_pos_weight": "1"}},
         });
-        json!({"learner": learner, "version": [2, 1, 0]})
-            .to_string()
-            .into_bytes()
+        let mut serializer = Serializer::with_formatter(Vec::new(), FloatFormatter);
+        let document = json!({"learner": learner, "version": [2, 1, 0]});
+        (document.serialize(&mut serializer)).expect("every key is a string");
+        serializer.into_inner()
+    }
+
+    /// Returns the threshold of `split`, unless it separates the missing values from all others.
+    fn find_cut(&self, split: Split) -> Option<f32> {
+        let cuts = &self.trees.features[split.feature_index].cuts;
+        cuts.get(split.bin_index).copied()
     }
 
     fn convert_tree(&self, id: usize, nodes: &[Node]) -> Value {
+        // No threshold is above an infinite value, so a split without a cut gets the missing values on its left.
+        let mut nodes = nodes.to_vec();
+        for index in 0..nodes.len() {
+            if let Some(split) = &mut nodes[index].split
+                && self.find_cut(*split).is_none()
+            {
+                split.is_missing_left = true;
+                let left_index = split.left_index;
+                nodes.swap(left_index, left_index + 1);
+            }
+        }
         let mut parents = vec![i32::MAX as usize; nodes.len()];
         for (index, node) in nodes.iter().enumerate() {
             if let Some(split) = node.split {
@@ -54,12 +91,8 @@ impl TreeTraining {
             )
         };
         let get_condition = |node: &Node| match node.split {
-            // A split after the last bin separates the missing values.
-            Some(split) => *(self.trees.features[split.feature_index]
-                .cuts
-                .get(split.bin_index))
-            .unwrap_or(&f32::MAX),
-            None => self.compute_leaf_value(node),
+            Some(split) => self.find_cut(split).map_or(LOWEST_THRESHOLD, f64::from),
+            None => self.compute_leaf_value(node).into(),
         };
         json!({
             "base_weights": Vec::from_iter(nodes.iter().map(|it| it.weight as f32)),

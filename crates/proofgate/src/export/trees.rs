@@ -48,7 +48,7 @@ pub fn rebuild_trees(
         && training.count_remaining_rounds() > 0
     {
         if certificate.get_publication().is_none() {
-            training.apply_abort(true);
+            training.apply_abort();
             continue;
         }
         match read_result(certificate.round)? {

@@ -288,7 +288,7 @@ impl Request {
         print_result(&result)?;
         match (operating_point, &result.totals) {
             (Some(it), _) => print_line(format_args!(
-                "threshold {}: false-positive rate {:.5}, recall {:.4}, precision {:.4}",
+                "threshold {}: false-positive rate {}, recall {}, precision {}",
                 it.threshold, it.false_positive_rate, it.recall, it.precision
             )),
             (None, Totals::Curves(_)) => print_line(format_args!(

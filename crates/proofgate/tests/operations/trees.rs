@@ -178,13 +178,13 @@ async fn no_sum_of_a_training_lacks_a_bank() {
         open_bank(3, &policy).await,
     ];
     futures::future::join_all(banks.iter().map(drop_out::<2>)).await;
-    // An operator can abort a round whose sum is known, so its repetition is paid for.
+    // The repetition of an aborted round has the same noise, so it is free.
     order("abort 2 --reason test");
     let bank = open_bank(1, &policy).await;
     bank.await_round(3).await.unwrap();
     drop_out::<3>(&bank).await;
     let entries = Ledger::new(bank.get_session()).list_entries().unwrap();
-    assert_eq!(entries[2].rho, query.rho.map(|rho| rho * 0.6));
+    assert_eq!(entries[2].rho, query.rho.map(|rho| rho * 0.4));
 
     // Each of these would give a sum over other banks than the earlier ones.
     let shell = &restored.operator_shell;

@@ -1,0 +1,15 @@
+# One operator's aborts spent the banks' privacy budget
+
+**Found by:** a model tester.
+
+**Symptom:** Under a threshold of 2, one key aborted and resumed a training of `epsilon = 2` 22 times. The banks had then spent 7.6 of 8, and refused all queries.
+
+**Cause:** Each repetition of a level had new noise, and was paid for, since the aborted sum might be known.
+
+**Fix:** A bank saves its noisy digits before it pays for a level, and sends the same ones in every round that repeats it. Those rounds have the same banks, so their sums are equal, and a second one reveals nothing. `min_participants` must now equal the roster: a higher one would lower the saved share of the noise. A bank that has lost the file pays again, and the difference of its two noises can then be known, which lowers that level's noise by at most its share.
+
+**Rejected:** charging only the aborts that may follow a seal, which still lets one key spend the budget under a threshold of 1; and a limit per training, which lets it end the training.
+
+**Cost:** one more synced file per round with noise, of up to 3 bytes per coordinate.
+
+**Test:** `test_aborts_cost_a_training_nothing` in `python/tests/test_query_rounds.py`. `no_sum_of_a_training_lacks_a_bank` expected the cost of the repetition, and now expects none.
