@@ -50,6 +50,7 @@ def train_federated(
         for bank_id, table in enumerate(tables, 1):
             with cluster.get_bank_config(bank_id).open("a") as config:
                 config.write('[queries]\nallow = ["trees"]\nallow_exact = true\n')
+                config.write(f"max_records_floor = {specification['max_records']}\n")
             bank = cluster.open_bank(bank_id)
             answers.append(pool.submit(proofgate.trees.answer, bank, to_columns(table)))
         start_time, config_path = time.monotonic(), cluster.directory / "operator" / "operator.toml"

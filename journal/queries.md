@@ -15,7 +15,7 @@ updates from fresh randomness, is the same each time: two sums from sets that di
 | A task per query | A cluster has 256 tasks, and deletes none |
 | **One task whose weights are all 1e9, with a learning rate of 1e-30** | The model costs 4 bytes per coordinate in each bundle, and every query pays for the task's whole dimension |
 
-A step of at most 1e-30 leaves such a binary32 weight unchanged. Nothing in the replicated state, the nodes or the audit changed. A query is two orders: an attachment with its JSON and the number of its round, and `resume --rounds 1`.
+A step of at most 1e-30 leaves such a binary32 weight unchanged. Nothing in the replicated state, the nodes or the audit changed. A query was two orders, an attachment with its JSON and the number of its round, and `resume --rounds 1`. It is now [one](query-orders.md).
 
 ## The privacy argument
 

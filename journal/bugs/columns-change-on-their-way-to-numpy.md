@@ -6,7 +6,7 @@
 
 **Cause:** Every column went through `numpy.asarray` and then float64, and so did the categories.
 
-**Fix:** `_columns.py` reads all columns. It asks the column's own library for the nulls, through Narwhals, and converts only the other values. A narrow float is compared with categories and with the ends of a range in its own dtype. A numeric category from 2^53 on is refused, so a larger value is always `other`. The same reader found three more: a masked value of a vector was sent, and a list's time spans and complex numbers counted as numbers.
+**Fix:** `_columns.py` reads all columns. It asks the column's own library for the nulls, through Narwhals, and converts only the other values. A narrow float is compared with categories and with the ends of a range in its own dtype. A list with an integer from 2^53 on is compared by its digits, and refuses a column of floats. The same reader found three more: a masked value of a vector was sent, and a list's time spans and complex numbers counted as numbers.
 
 **Rejected:** pyarrow as the reader, which every bank would have to install.
 

@@ -95,6 +95,22 @@ class Column:
                 raise self._create_error(index, value, "a text")
         return texts
 
+    def encode_ids(self) -> list[str | None]:
+        """Return the digits of each integer, with `None` for a missing one."""
+        ids: list[str | None] = [None] * self.row_count
+        for index, value in zip(self.indexes.tolist(), self.values, strict=True):
+            if isinstance(value, int | np.integer) and not isinstance(value, _NOT_NUMBERS):
+                ids[index] = str(int(value))
+            elif not _is_missing(value):
+                raise self._create_error(index, value, "an integer, since a float loses digits")
+        return ids
+
+    def encode_for(self, constants: Sequence[Any]) -> bytes | list[str | None]:
+        """Return the values in the form of `constants`, which are categories or a range."""
+        if isinstance(constants[0], float):
+            return self.encode_numbers(constants)
+        return self.encode_texts() if isinstance(constants[0], str) else self.encode_ids()
+
     def encode_integers(self) -> bytes:
         """Return int64 values. None may be missing."""
         if missing_count := self.row_count - len(self.values):

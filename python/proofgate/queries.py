@@ -52,14 +52,11 @@ class Query:
 
     def answer(self, dataframe: Any) -> Receipt:
         """Answer a query for statistics from a data frame, or any mapping from names to columns."""
-        columns: dict[str, bytes | list[str | None]] = {}
-        for name, entry in self.specification.items() if self.kind == "stats" else ():
-            column, constants = (
-                select_column(dataframe, name),
-                entry["range"] or entry["categories"],
-            )
-            has_texts = isinstance(constants[0], str)
-            columns[name] = column.encode_texts() if has_texts else column.encode_numbers(constants)
+        entries = self.specification if self.kind == "stats" else {}
+        columns = {
+            name: select_column(dataframe, name).encode_for(entry["range"] or entry["categories"])
+            for name, entry in entries.items()
+        }
         return self._to_receipt(self._native.answer_stats(columns))
 
     def report_scores(self, labels: ArrayLike, scores: ArrayLike) -> Receipt:
@@ -91,7 +88,7 @@ class VectorSum:
 
 
 class QueryTask:
-    """Asks for sums of vectors, with the key of an admin who needs no other's approval.
+    """Asks for sums of vectors, with the key of an admin.
 
     The first query creates `task` with all banks, and with rounds of `dimension` coordinates.
     `duration` is how long a query waits for banks that do not answer.
@@ -122,6 +119,7 @@ class QueryTask:
 
         Banks read the JSON value `parameters` in `Query.specification`. Each pays `epsilon`, by
         default 1, unless `exact`. Repeating a call with equal arguments returns the same sum.
+        If orders need approvals, the call proposes the query, and `QueryError` names the proposal.
         """
         vector = {"length": length, "max_value": max_value, "sensitivity": sensitivity}
         text = json.dumps(vector | {"parameters": parameters}, allow_nan=False)

@@ -111,17 +111,6 @@ impl Query {
     }
 }
 
-/// Returns the first round that asks `query`.
-async fn ensure_asked(
-    task: &mut proofgate_client::QueryTask,
-    query: &proofgate_query::Query,
-) -> Result<u64, Error> {
-    match task.find_round(query).await? {
-        Some(round) => Ok(round),
-        None => task.ask_query(query).await,
-    }
-}
-
 /// Trains the trees of `specification`, which is TOML unless `is_json`, and returns the XGBoost model.
 #[pyfunction]
 #[allow(clippy::too_many_arguments, reason = "they are those of `trees.train`")]
@@ -158,7 +147,7 @@ pub fn train_trees(
             options.banks = Some(ids.into_iter().map(find_key).collect::<Result<_, _>>()?);
         }
         let mut task = operator.open_query_task(task_name, options).await?;
-        let round = ensure_asked(&mut task, &query).await?;
+        let (round, _) = task.ensure_asked(&query).await?;
         Ok(task
             .await_trees(&query, round, |_| ())
             .await?
@@ -207,7 +196,7 @@ impl QueryTask {
                 proofgate_query::Query { name, ..query },
                 self.0.lock().await,
             );
-            let round = ensure_asked(&mut task, &query).await?;
+            let round = task.ask_or_propose(&query).await?;
             let result = task.await_result(&query, round).await?;
             let Totals::Vector { values, deviation } = result.totals else {
                 unreachable!("the result is of this query")

@@ -49,6 +49,8 @@ def test_every_dtype_is_counted_exactly_or_refused(cluster):
     specification += (
         f"columns.share.range = [0, 0.3]\ncolumns.id.categories = [{2**53 - 1}, 1e7, 10000000.1]\n"
     )
+    dataframe["long"] = pd.Series([2**60 + 1, 2**60, None, 7], dtype="Int64")
+    specification += f"columns.long.categories = [7, {2**60 + 1}]\n"
     asking = cluster.start_stats(specification)
     result = cluster.answer_stats(asking, dataframe)
     for name in names:
@@ -60,8 +62,12 @@ def test_every_dtype_is_counted_exactly_or_refused(cluster):
         assert [count["value"] for count in counts] == [4, 2, 2], name
     assert result["share"]["above_range"]["value"] == 0
     assert result["id"]["categories"][str(2**53 - 1)]["value"] == 2
+    counts = {name: count["value"] for name, count in result["long"]["categories"].items()}
+    assert counts == {"7": 2, str(2**60 + 1): 2}
 
-    cluster.start_stats(specification, name="again")
+    asking = cluster.start_stats(specification, name="again")
+    with pytest.raises(proofgate.QueryError, match='"long" .* a float loses digits'):
+        cluster.banks[0].answer_query(dataframe | {"long": dataframe["long"].astype(float)})
     for column, expected in [
         (
             np.ones(4, np.float32),
@@ -73,7 +79,7 @@ def test_every_dtype_is_counted_exactly_or_refused(cluster):
     ]:
         with pytest.raises(proofgate.QueryError, match=f'column "id" .*{expected}'):
             cluster.banks[0].answer_query(dataframe | {"id": column})
-    cluster.answer_stats(cluster.start_stats(specification, name="again"), dataframe)
+    cluster.answer_stats(asking, dataframe)
 
 
 def test_a_masked_value_of_a_vector_is_refused(cluster):

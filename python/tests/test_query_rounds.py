@@ -30,6 +30,11 @@ def test_a_round_after_the_end_of_a_training_asks_nothing(create_cluster):
     with pytest.raises(proofgate.ServiceTimeoutError):
         proofgate.trees.answer(proofgate.Bank(config), RECORDS)
 
+    # Round time stands still, so the next training must end that round, and the unlimited resume.
+    cluster.operate("resume", "--task=trees")
+    training = cluster.start_training(STUMP | {"features": [{"name": "z", "cuts": [50]}]})
+    assert cluster.answer_training(training, RECORDS).feature_names == ["z"]
+
 
 def test_aborts_cost_a_training_nothing(create_cluster):
     cluster = QueryCluster(create_cluster, policy=POLICY + "epsilon = 1\n")
@@ -76,3 +81,41 @@ def test_no_outsider_reads_the_evaluation_of_a_further_task(create_cluster):
         bank.await_query().report_scores([0, 1], [0.1, 0.9])
     assert json.loads(asking.result(TIMEOUT_SECONDS))["participant_count"] == 2
     expect_refusal(cluster.start_stats("columns.x.range = [0, 100]", "--banks=3"))
+
+
+def test_no_bank_clamps_its_sums_below_its_own_floor(create_cluster):
+    cluster = QueryCluster(create_cluster)
+    asking = cluster.start_stats("max_records = 200\ncolumns.x.range = [0, 100]")
+    training = cluster.start_training(STUMP | {"max_records": 200})
+    for answer in proofgate.Bank.answer_query, proofgate.trees.answer:
+        with pytest.raises(proofgate.QueryError, match="max_records_floor"):
+            start_thread(answer, cluster.banks[0], RECORDS).result(30)
+    for config in cluster.bank_configs:
+        config.write_text(config.read_text() + "max_records_floor = 200\n")
+    cluster.answer_stats(asking, RECORDS)
+    cluster.answer_training(training, RECORDS)
+
+
+def answer_queries(bank):
+    for query in bank.iterate_queries():
+        query.answer_vector([query.specification["parameters"]], sensitivity=1)
+
+
+def test_concurrent_queries_take_one_round_each(create_cluster):
+    """Round time stands still, so a round without a query would never end."""
+    cluster = QueryCluster(create_cluster)
+    # All are opened before the task exists.
+    tasks = [proofgate.QueryTask(cluster.operator_config, dimension=16) for _ in range(4)]
+    loops = [start_thread(answer_queries, bank) for bank in cluster.banks]
+    options = {"max_value": 99, "sensitivity": 1, "exact": True}
+    for values in [1, 2, 3, 3], [4, 5, 5, 1]:
+        askings = [
+            start_thread(task.sum_vectors, 1, parameters=value, **options)
+            for task, value in zip(tasks, values, strict=True)
+        ]
+        sums = [asking.result(TIMEOUT_SECONDS) for asking in askings]
+        assert [it.values for it in sums] == [[2 * value] for value in values]
+    assert max(it.round_number for it in sums) == 5
+    cluster.operate("task", "finish", "queries")
+    for loop in loops:
+        loop.result(TIMEOUT_SECONDS)

@@ -38,6 +38,7 @@ pub(crate) struct Charge {
     pub entry: LedgerEntry,
     /// The cost for which the budget must have room: that of the entry after the query's last round.
     pub required_rho: Option<f64>,
+    pub max_records: u64,
 }
 
 impl Charge {
@@ -54,6 +55,7 @@ impl Charge {
         Self {
             entry,
             required_rho: query.rho,
+            max_records: query.max_records,
         }
     }
 }
@@ -114,6 +116,9 @@ impl Ledger {
         }
         let spent_rhos = Vec::from_iter(entries.iter().filter_map(|earlier| earlier.rho));
         policy.check_query(entry.kind, charge.required_rho, paid_rho, &spent_rhos)?;
+        if entry.rho.is_some() && entry.kind != QueryKind::Vector {
+            policy.check_max_records(charge.max_records)?;
+        }
         entries.push(entry);
         Ok(entries)
     }

@@ -41,6 +41,7 @@ mod operator;
 mod output_file;
 mod promotion;
 mod queries;
+mod query_attachment;
 mod reads;
 mod receipt_file;
 mod refusal;

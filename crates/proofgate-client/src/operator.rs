@@ -4,6 +4,7 @@ mod approvals;
 mod eviction;
 mod orders;
 mod queries;
+mod query_task;
 mod renewals;
 mod replacement;
 mod retained;
@@ -21,7 +22,8 @@ pub use self::{
     approvals::Proposals,
     eviction::EvictionOptions,
     orders::{ModelFiles, get_model_files},
-    queries::{QueryTask, QueryTaskOptions, create_query_model},
+    queries::{QueryTaskOptions, create_query_model},
+    query_task::QueryTask,
     renewals::IdentityStatus,
     replacement::ReplacementProgress,
     retained::RetainedData,

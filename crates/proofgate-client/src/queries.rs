@@ -1,29 +1,21 @@
 //! Reads the query of a round, and its result.
-//!
-//! A query is two attached settings: its JSON, and the number of the round that asks it. Trees are asked from that round on.
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use proofgate_core::{
-    Announcement, BankId, Consortium, Publication, RoundResult, Statement,
-    state::{AttachmentChange, Operation},
-};
+use proofgate_core::{Announcement, BankId, Consortium, Publication, RoundResult, Statement};
 use proofgate_model::MAX_COORDINATE_BOUND;
 use proofgate_proof::Aggregate;
 use proofgate_query::{Query, QueryError, QueryResult, TreeTraining};
 
 use crate::{
-    CertifiedRound, Error, Session, SettingValue, attachments::follow_whole_chain,
-    audit::AuditBundle, run_computation, session::ChainPosition,
+    CertifiedRound, Error, Session, attachments::follow_whole_chain, audit::AuditBundle,
+    query_attachment::AttachedQuery, run_computation, session::ChainPosition,
 };
 
 /// The task that asks queries, unless another is named.
 pub const QUERY_TASK_NAME: &str = "queries";
 /// The task that trains trees, unless another is named.
 pub const TREE_TASK_NAME: &str = "trees";
-
-const QUERY_SETTING: &str = "query";
-const ROUND_SETTING: &str = "query_round";
 
 /// The query of a round.
 #[derive(Clone, Debug)]
@@ -34,44 +26,16 @@ pub(crate) struct AskedQuery {
     pub banks: Arc<BTreeSet<BankId>>,
 }
 
-/// Returns the change that makes `round` ask `query`.
-pub(crate) fn create_attachment(query: &Query, round: u64) -> AttachmentChange {
-    let text = String::from_utf8(query.to_json()).expect("JSON is UTF-8");
-    let settings = [
-        (QUERY_SETTING, SettingValue::Text(text)),
-        (ROUND_SETTING, SettingValue::Integer(round as i64)),
-    ];
-    AttachmentChange {
-        settings: (settings.map(|(name, value)| (name.into(), Some(value)))).into(),
-        ..AttachmentChange::default()
-    }
-}
-
-/// Returns the JSON of the query that `operation` attaches, and its round.
-pub(crate) fn find_attached_query(operation: &Operation) -> Option<(&[u8], u64)> {
-    let Operation::Attach(AttachmentChange { settings, .. }) = operation else {
-        return None;
-    };
-    match (settings.get(QUERY_SETTING)?, settings.get(ROUND_SETTING)?) {
-        (Some(SettingValue::Text(text)), Some(SettingValue::Integer(round))) => {
-            Some((text.as_bytes(), u64::try_from(*round).ok()?))
-        }
-        _ => None,
-    }
-}
-
 /// Returns the query of `announcement`, whose orders have led to `position`.
 fn read_query(
     position: &ChainPosition,
     announcement: &Announcement,
 ) -> Result<Option<AskedQuery>, QueryError> {
-    let (settings, round) = (&position.attachments.settings, announcement.round);
-    let (Some(SettingValue::Text(text)), Some(&SettingValue::Integer(first_round @ 1..))) =
-        (settings.get(QUERY_SETTING), settings.get(ROUND_SETTING))
-    else {
+    let Some(attached) = AttachedQuery::from_attachments(&position.attachments) else {
         return Ok(None);
     };
-    let (query, first_round) = (Query::from_json(text.as_bytes()), first_round as u64);
+    let (round, first_round) = (announcement.round, attached.first_round);
+    let query = attached.read_query(&position.attachments);
     let has_more_rounds = query.as_ref().is_ok_and(|it| it.count_rounds() > 1);
     if round < first_round || (round > first_round && !has_more_rounds) {
         return Ok(None);

@@ -8,7 +8,7 @@ use opendp::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{QueryError, error::ensure};
+use crate::{QueryError, error::ensure, query::DEFAULT_MAX_RECORDS};
 
 /// The `delta` at which every `epsilon` is stated.
 pub const DELTA: f64 = 1e-6;
@@ -49,6 +49,9 @@ pub struct QueryPolicy {
     pub allow_changed_banks: bool,
     /// The budget of all answers with noise together.
     pub epsilon: f64,
+    /// The least `max_records` of a query with noise. The bank clamps its sums to that bound, so two results with
+    /// different ones reveal its own sums if it has more records.
+    pub max_records_floor: u64,
 }
 
 impl Default for QueryPolicy {
@@ -58,6 +61,7 @@ impl Default for QueryPolicy {
             allow_exact: false,
             allow_changed_banks: false,
             epsilon: 8.0,
+            max_records_floor: DEFAULT_MAX_RECORDS,
         }
     }
 }
@@ -71,6 +75,16 @@ impl QueryPolicy {
     /// Checks the range of the budget.
     pub fn validate(&self) -> Result<(), QueryError> {
         check_epsilon("queries.epsilon", self.epsilon)
+    }
+
+    /// Checks the `max_records` of a query with noise. The result does not depend on the bank's records.
+    pub fn check_max_records(&self, max_records: u64) -> Result<(), QueryError> {
+        ensure!(
+            max_records >= self.max_records_floor,
+            "the query has max_records = {max_records}, which could reveal this bank's own sums; queries.max_records_floor in bank.toml is {}. Lower that to a round number above the bank's record count, or ask without max_records",
+            self.max_records_floor
+        );
+        Ok(())
     }
 
     /// Checks that a query of `kind` may be answered at the cost `rho`, or exactly, after other queries with `spent_rhos`.

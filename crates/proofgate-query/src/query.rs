@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// Exact counts up to this have two digits.
-const DEFAULT_MAX_RECORDS: u64 = 30_000_000;
+pub(crate) const DEFAULT_MAX_RECORDS: u64 = 30_000_000;
 /// The sums of the moments of this many records fit 128 bits.
 const MAX_RECORDS: u64 = 1 << 40;
 
@@ -146,9 +146,9 @@ impl Query {
 
     /// Parses the TOML specification of statistics.
     pub fn parse_stats(text: &str) -> Result<Self, QueryError> {
-        let file: StatsFile =
+        let mut file: StatsFile =
             toml::from_str(text).map_err(|error| QueryError(error.to_string()))?;
-        file.columns.check_exact_categories()?;
+        file.columns.resolve_categories()?;
         Self::new(Subject::Stats(file.columns), file.epsilon, file.exact)?
             .with_options(file.name, file.max_records)
     }

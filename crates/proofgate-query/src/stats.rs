@@ -41,15 +41,19 @@ pub struct ColumnSpec {
 /// A value of a categorical column.
 #[derive(Clone, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
 #[serde(untagged, expecting = "a category must be a text or a number")]
-#[allow(missing_docs, reason = "each variant is named after its type")]
 pub enum Category {
+    /// An integer in a list with one that `f64` cannot hold. The column has the decimal digits of its values.
+    Id(i64),
+    /// Any other number.
     Number(f64),
+    /// A text.
     Text(String),
 }
 
 impl fmt::Display for Category {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
+            Self::Id(id) => id.fmt(formatter),
             Self::Number(number) => number.fmt(formatter),
             Self::Text(text) => text.fmt(formatter),
         }
@@ -198,7 +202,29 @@ impl Grid {
 impl ColumnSpec {
     /// Returns whether the column's values are [`Column::Texts`].
     pub fn has_texts(&self) -> bool {
-        matches!(self.categories.first(), Some(Category::Text(_)))
+        matches!(
+            self.categories.first(),
+            Some(Category::Id(_) | Category::Text(_))
+        )
+    }
+
+    /// Returns whether the categories are [`Category::Id`].
+    pub fn has_ids(&self) -> bool {
+        matches!(self.categories.first(), Some(Category::Id(_)))
+    }
+
+    /// Turns the parsed integers into [`Category::Number`], unless one of them needs [`Category::Id`].
+    pub(crate) fn resolve_categories(&mut self) -> Result<(), QueryError> {
+        let is_id = |it: &Category| matches!(it, Category::Id(_));
+        let is_long = |it: &Category| matches!(*it, Category::Id(id) if (id as f64).abs() >= MIN_INEXACT_INTEGER);
+        if !(self.categories.iter().all(is_id) && self.categories.iter().any(is_long)) {
+            for category in &mut self.categories {
+                if let Category::Id(id) = *category {
+                    *category = Category::Number(id as f64);
+                }
+            }
+        }
+        self.check_exact_categories()
     }
 
     fn validate(&self) -> Result<(), QueryError> {
@@ -217,7 +243,8 @@ impl ColumnSpec {
                     Category::Number(number) if number.is_finite() && !self.has_texts() => {
                         (number + 0.0).to_string()
                     }
-                    Category::Text(text) if self.has_texts() => text.clone(),
+                    Category::Text(text) if self.has_texts() && !self.has_ids() => text.clone(),
+                    Category::Id(id) if self.has_ids() => id.to_string(),
                     _ => {
                         return Err(QueryError(
                             "categories must be all texts or all finite numbers".into(),
@@ -251,7 +278,7 @@ impl ColumnSpec {
         for category in &self.categories {
             ensure!(
                 !matches!(category, Category::Number(it) if it.abs() >= MIN_INEXACT_INTEGER),
-                "categories has a number of about {category}, which cannot be told from its neighbors; expected a magnitude below 2^53, so write such ids as texts, in quotation marks"
+                "categories has a number of about {category}, which cannot be told from its neighbors; from 2^53 on, expected a list of only 64-bit integers, or of texts"
             );
         }
         Ok(())
@@ -386,9 +413,9 @@ impl Stats {
         (self.0.iter()).try_for_each(|(name, spec)| spec.validate().map_err(name_column(name)))
     }
 
-    pub(crate) fn check_exact_categories(&self) -> Result<(), QueryError> {
-        (self.0.iter())
-            .try_for_each(|(name, it)| it.check_exact_categories().map_err(name_column(name)))
+    pub(crate) fn resolve_categories(&mut self) -> Result<(), QueryError> {
+        (self.0.iter_mut())
+            .try_for_each(|(name, it)| it.resolve_categories().map_err(name_column(name)))
     }
 
     pub(crate) fn list_groups(&self, max_records: u64) -> Vec<Group> {

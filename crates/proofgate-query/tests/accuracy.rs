@@ -177,8 +177,8 @@ fn invalid_specifications_and_answers_are_named() {
         ("[columns.x]\ncategories = [1, \"a\"]", "all texts or all"),
         ("[columns.x]\ncategories = [\"a\", \"a\"]", "has a twice"),
         (
-            "[columns.x]\ncategories = [9007199254740993]",
-            "write such ids as texts",
+            "[columns.x]\ncategories = [0.5, 9007199254740993]",
+            "only 64-bit integers",
         ),
         ("epsilon = 0\n[columns.x]\nrange = [0, 1]", "epsilon is 0"),
         (

@@ -175,7 +175,14 @@ impl<'a> RecordsFile<'a> {
                 !cell.contains(char::REPLACEMENT_CHARACTER),
                 "expected UTF-8; in a spreadsheet, save the file as CSV UTF-8"
             );
-            Ok((!missing_cells.contains(&cell)).then(|| cell.to_owned()))
+            Ok(match cell {
+                _ if missing_cells.contains(&cell) => None,
+                _ if specification.has_ids() => {
+                    let id = cell.parse::<i128>().ok();
+                    Some(id.context("expected all digits of an integer")?.to_string())
+                }
+                _ => Some(cell.to_owned()),
+            })
         };
         self.parse_cells(name, parse_text).map(Column::Texts)
     }

@@ -45,6 +45,7 @@ impl QueryRound {
                 banks: Some(banks),
             },
             required_rho: asked.query.rho,
+            max_records: asked.query.max_records,
         })
     }
 }

@@ -59,7 +59,7 @@ impl Attachments {
                 };
             }
         }
-        if let Operation::Attach(change) = operation {
+        if let Some(change) = operation.find_attachment_change() {
             apply(&mut self.settings, &change.settings);
             apply(&mut self.files, &change.files);
         }
@@ -152,10 +152,7 @@ impl ClusterState {
         let chain = &self.operator_chain;
         change.validate(chain.derive_attachments())?;
         let earlier = chain.orders.iter().filter_map(|order| {
-            match order.statement.get_signed_operation().split_task().1 {
-                Operation::Attach(earlier) => Some(earlier),
-                _ => None,
-            }
+            (order.statement.get_signed_operation().split_task().1).find_attachment_change()
         });
         match earlier.chain([change]).map(count_bytes).sum() {
             ..=MAX_TOTAL_CHANGE_BYTES => Ok(()),

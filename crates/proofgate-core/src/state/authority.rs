@@ -111,6 +111,7 @@ impl<'a> Authority<'a> {
             Pause | Resume { .. } | Abort { .. } | RecordRefusal { .. } | WithdrawApproval(_) => {
                 Requirement::Operator
             }
+            OpenRounds { change: None, .. } => Requirement::Operator,
             Undrain(node) if self.is_drained_by_admins(*node) => Requirement::Admins,
             Drain(node) | Undrain(node) => require_site(self.find_fixed_site(*node)),
             Register(nodes) => {
@@ -131,6 +132,7 @@ impl<'a> Authority<'a> {
             | SetSizes(_)
             | SetCheckpoints(_)
             | Attach(_)
+            | OpenRounds { .. }
             | Enroll(_)
             | RotateKey(..)
             | Revoke(_)

@@ -196,6 +196,18 @@ impl ClusterState {
                 require(self.model.is_some(), OperationError::NoModel)?;
                 require(!self.roster.banks.is_empty(), OperationError::NoBank)
             }
+            Operation::OpenRounds {
+                first_round,
+                ref change,
+                ..
+            } => {
+                self.check_operation(&Operation::Resume { round_limit: None }, rules)?;
+                let is_next = self.round_limit == Some(0)
+                    && self.get_next_round_number() == first_round
+                    && self.find_pending_replacement().is_none();
+                require(is_next, OperationError::RoundTaken(first_round))?;
+                change.iter().try_for_each(|it| self.check_attachments(it))
+            }
             Operation::Abort { round, ref reason } => {
                 let (length, limit) = (reason.len(), MAX_REASON_BYTES);
                 require(

@@ -113,6 +113,16 @@ pub enum Operation {
     FinishTask,
     /// Changes the settings and the files that the task's banks read, from the next round on.
     Attach(AttachmentChange),
+    /// Does the same as [`Self::Attach`] and [`Self::Resume`] in one step, and only if the task is paused before
+    /// `first_round`. Of several such orders for one round, one takes effect.
+    OpenRounds {
+        /// The number that the next round must have.
+        first_round: u64,
+        /// Pauses after opening this many rounds.
+        round_count: u64,
+        /// What to attach for them, which needs the admins.
+        change: Option<AttachmentChange>,
+    },
 }
 
 impl Operation {
@@ -125,6 +135,20 @@ impl Operation {
             Self::ForTask(ref scoped) => scoped.operation.find_model(),
             _ => None,
         }
+    }
+
+    /// Returns what this operation attaches.
+    pub fn find_attachment_change(&self) -> Option<&AttachmentChange> {
+        match self {
+            Self::Attach(change) => Some(change),
+            Self::OpenRounds { change, .. } => change.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// Returns whether this operation lets rounds open.
+    pub fn opens_rounds(&self) -> bool {
+        matches!(self, Self::Resume { .. } | Self::OpenRounds { .. })
     }
 
     /// Returns the settings that this operation sets.
@@ -209,6 +233,18 @@ impl fmt::Display for Operation {
                 "attach {:.1000}",
                 itertools::join(change.list_descriptions(), ", ")
             ),
+            Self::OpenRounds {
+                first_round,
+                round_count,
+                change,
+            } => {
+                write!(
+                    formatter,
+                    "resume for {round_count} rounds from round {first_round}"
+                )?;
+                (change.clone().map(Self::Attach))
+                    .map_or(Ok(()), |it| write!(formatter, ", and {it}"))
+            }
             Self::Pause => write!(formatter, "pause"),
             Self::Resume { round_limit: None } => write!(formatter, "resume"),
             Self::Resume {

@@ -137,6 +137,10 @@ pub enum OperationError {
     )]
     AttachmentQuotaExceeded(usize),
     #[error(
+        "the task is no longer paused before round {0}, since another order came first; order or propose this again"
+    )]
+    RoundTaken(u64),
+    #[error(
         "the task {0:?} still runs a round under the previous committee; wait for that round, or abort it, or finish the task"
     )]
     TaskBehindCommittee(String),

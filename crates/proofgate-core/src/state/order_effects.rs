@@ -68,6 +68,7 @@ impl OrderedValues<'_> {
             // The view of the task that these name has the operation itself.
             Operation::ForTask(_) | Operation::Sealed(_) => {}
             Operation::Resume { round_limit } => *self.round_limit = round_limit,
+            Operation::OpenRounds { round_count, .. } => *self.round_limit = Some(round_count),
             Operation::Register(ref nodes) => registry.extend(nodes.iter().copied()),
             Operation::Upgrade(ref upgrade) => {
                 registry.extend(upgrade.nodes.iter().copied());

@@ -128,8 +128,8 @@ impl ClusterState {
             limit.saturating_add(state.get_next_round_number() - replacement_count)
         };
         let is_raised = self.list_later_operations(own).any(|operation| {
-            use Operation::{Evict, Resume, Upgrade};
-            matches!(operation, Resume { .. } | Evict(_) | Upgrade(_))
+            operation.opens_rounds()
+                || matches!(operation, Operation::Evict(_) | Operation::Upgrade(_))
         });
         let awaits_upgrade = self.operator_chain.get_charter().is_none();
         require_kept(

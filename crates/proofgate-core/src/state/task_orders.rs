@@ -65,6 +65,7 @@ impl Operation {
             | Promote(_)
             | Pause
             | Resume { .. }
+            | OpenRounds { .. }
             | Abort { .. }
             | RecordRefusal { .. } => true,
             RotateKey(..)
@@ -91,10 +92,7 @@ impl Operation {
 
     /// Returns whether this would open a round or change the model, which no order may do in a finished task.
     pub(super) fn continues_task(&self) -> bool {
-        matches!(
-            self,
-            Self::Resume { .. } | Self::ReplaceModel(_) | Self::LoadModel { .. }
-        )
+        self.opens_rounds() || matches!(self, Self::ReplaceModel(_) | Self::LoadModel { .. })
     }
 
     /// Returns this operation for `task`, where `None` is the default task. One that concerns the whole cluster stays as it is.

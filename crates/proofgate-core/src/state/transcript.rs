@@ -289,8 +289,7 @@ impl ClusterState {
     /// not retained counts as one of them, so no more rounds open than the operator has allowed.
     fn count_remaining_rounds(&self, limit: u64) -> u64 {
         let orders = self.operator_chain.get_orders().iter().rev();
-        let later =
-            orders.take_while(|it| !matches!(it.statement.operation, Operation::Resume { .. }));
+        let later = orders.take_while(|it| !it.statement.operation.opens_rounds());
         let heads = later.map(|order| order.statement.previous);
         let heads = BTreeSet::from_iter(heads.chain([self.operator_chain.get_head()]).map(Some));
         let earlier = (self.list_announcements().map(|signed| &signed.statement))

@@ -149,10 +149,16 @@ fn draw_operation(state: &ClusterState, generator: &mut Generator) -> Operation 
             let name = generator.vary_value("rate".into(), Generator::draw_text);
             let value = generator.draw_option(0.8, |it| SettingValue::Float(it.draw_f64()));
             let file = generator.draw_option(0.8, |it| it.draw_text().into());
-            Operation::Attach(AttachmentChange {
+            let change = AttachmentChange {
                 settings: [(name.clone(), value)].into(),
                 files: [(name, file)].into(),
-            })
+            };
+            let opening = generator.draw_option(0.5, |it| Operation::OpenRounds {
+                first_round: it.vary_value(state.get_next_round_number(), Generator::draw_u64),
+                round_count: it.vary_value(1, Generator::draw_u64),
+                change: it.draw_option(0.5, |_| change.clone()),
+            });
+            opening.unwrap_or(Operation::Attach(change))
         }
         _ => {
             let round_limit = generator.draw_option(0.5, Generator::draw_u64);

@@ -172,6 +172,11 @@ fn no_key_and_no_site_gives_an_admin_order_alone() {
         configure_retention(1),
         Operation::SetSizes(None),
         Operation::Attach(Default::default()),
+        Operation::OpenRounds {
+            first_round: 1,
+            round_count: 1,
+            change: Some(Default::default()),
+        },
         Operation::SetCheckpoints(CheckpointPolicy::default()),
         create_enrollment([9]),
         Operation::RotateKey(BankId(1), get_public_key(&derive_key(BankId(1), 1))),
@@ -200,6 +205,9 @@ fn no_key_and_no_site_gives_an_admin_order_alone() {
         ),
     ] {
         let mut cluster = cluster.clone();
+        if operation.opens_rounds() {
+            cluster.order_alone(1, &Operation::Pause).unwrap();
+        }
         assert_eq!(
             cluster.order_alone(1, &operation),
             ONE_OF_TWO,

@@ -45,6 +45,44 @@ fn submission_is_valid_in_one_task_and_only_from_its_banks() {
 }
 
 #[test]
+fn one_of_several_orders_opens_a_round() {
+    let (mut cluster, task) = configure_task();
+    cluster
+        .operate(Operation::Pause.to_task(Some(&task)))
+        .unwrap();
+    let open_round = |cluster: &mut Cluster, first_round, value| {
+        let change = Some(AttachmentChange {
+            settings: [("value".into(), Some(SettingValue::Integer(value)))].into(),
+            ..AttachmentChange::default()
+        });
+        let operation = Operation::OpenRounds {
+            first_round,
+            round_count: 1,
+            change,
+        };
+        cluster.operate(operation.to_task(Some(&task)))
+    };
+    let expect_refusal = |round| Err(OperationError::RoundTaken(round).to_string());
+    assert_eq!(open_round(&mut cluster, 2, 1), expect_refusal(2));
+    assert_eq!(open_round(&mut cluster, 1, 2), Ok(()));
+    assert_eq!(open_round(&mut cluster, 1, 3), expect_refusal(1));
+    cluster.run_task(task.id, Cluster::advance);
+    assert_eq!(open_round(&mut cluster, 1, 4), expect_refusal(1));
+    let attachments = cluster.state.tasks[&task.id]
+        .operator_chain
+        .derive_attachments();
+    assert_eq!(attachments.settings["value"], SettingValue::Integer(2));
+    assert_eq!(open_round(&mut cluster, 2, 5), Ok(()));
+
+    // An eviction derives the remaining rounds from the orders.
+    let consortium = create_consortium(3);
+    cluster.state.verify_evidence(&consortium).unwrap();
+    let transcript = cluster.state.tasks[&task.id].to_transcript(true);
+    let restored = ClusterState::restore(&consortium.to_task(task.id), &[&transcript]);
+    assert_eq!(restored.round_limit, Some(1));
+}
+
+#[test]
 fn committee_change_awaits_the_last_round_of_a_finished_task() {
     let (mut cluster, task) = configure_task();
     cluster.run_task(task.id, Cluster::advance);

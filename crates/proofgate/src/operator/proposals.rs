@@ -401,7 +401,7 @@ fn print_proposal(proposal: &SignedProposal, proposals: Option<&Proposals>) -> a
                 .try_for_each(|it| print_line(format_args!("  changes {}", escape_text(it))))?;
         }
         // JSON has one line per byte of a file.
-        if let Operation::Attach(change) = operation.split_task().1 {
+        if let Some(change) = operation.split_task().1.find_attachment_change() {
             print_change(change, "  ")?;
             continue;
         }

@@ -242,15 +242,12 @@ impl Request {
 
     pub(super) async fn run(self, operator: &Operator) -> anyhow::Result<()> {
         let mut task = self.open_task(operator).await?;
-        let round = match task.find_round(&self.query).await? {
-            Some(round) => {
-                tracing::warn!(
-                    "round {round} has already asked this query, and this is its result; --name asks it again"
-                );
-                round
-            }
-            None => task.ask_query(&self.query).await?,
-        };
+        let (round, is_new) = task.ensure_asked(&self.query).await?;
+        if !is_new {
+            tracing::warn!(
+                "round {round} has already asked this query, and this is its result; --name asks it again"
+            );
+        }
         if !self.options.json {
             print_line(format_args!(
                 "waiting for round {round}; `proofgate status --task {}` shows the answers",

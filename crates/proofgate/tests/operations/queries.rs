@@ -1,9 +1,11 @@
 //! Queries, through approvals, faults, an audit and a restore.
 
-use proofgate_client::{Bank, BankConfig, Error, Ledger, QueryRound};
+use proofgate_client::{
+    Bank, BankConfig, ClientConfig, Error, Ledger, Operator, QueryRound, QueryTaskOptions,
+};
 use proofgate_core::{BankId, Refusal};
 use proofgate_proof::dishonest::prove_unchecked;
-use proofgate_query::{Answer, Column, QueryKind, QueryPolicy};
+use proofgate_query::{Answer, Column, Query, QueryKind, QueryPolicy, Subject, Vector};
 
 use crate::{
     approvals::{approve, propose, start_shared_cluster},
@@ -159,8 +161,8 @@ async fn query_is_answered_once_through_faults_and_a_restore() {
         .open_query_task("queries", Default::default())
         .await)
         .unwrap();
-    let noisy = proofgate_query::Query::parse_stats(COLUMNS).unwrap();
-    let renamed = proofgate_query::Query {
+    let noisy = Query::parse_stats(COLUMNS).unwrap();
+    let renamed = Query {
         name: "again".into(),
         ..noisy.clone()
     };
@@ -214,4 +216,34 @@ async fn query_is_answered_once_through_faults_and_a_restore() {
         assert_contains(&error.to_string(), expected);
         restored.run_operator(&format!("abort {round} --task queries --reason test"));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn vector_is_asked_after_its_approval() {
+    let (cluster, [first, second, ..]) = start_shared_cluster().await;
+    cluster.hold_clock();
+    let config = ClientConfig::load(&first.directory.join("operator.toml")).unwrap();
+    let options = QueryTaskOptions {
+        dimension: Some(16),
+        ..QueryTaskOptions::default()
+    };
+    let operator = Operator::open(&config).unwrap();
+    let mut task = operator.open_query_task("queries", options).await.unwrap();
+    let vector = Vector {
+        length: 1,
+        max_value: 9,
+        sensitivity: 1.0,
+        parameters: ().into(),
+    };
+    let query = Query::new(Subject::Vector(vector), None, false).unwrap();
+    let error = task.ask_or_propose(&query).await.unwrap_err().to_string();
+    assert_eq!(
+        task.ask_or_propose(&query).await.unwrap_err().to_string(),
+        error
+    );
+    approve(
+        &second,
+        error.trim_end_matches('`').rsplit(' ').next().unwrap(),
+    );
+    assert_eq!(task.ask_or_propose(&query).await.unwrap(), 1);
 }
