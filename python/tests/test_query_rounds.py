@@ -3,6 +3,7 @@
 import json
 import subprocess
 import time
+from datetime import timedelta
 
 import numpy as np
 import proofgate
@@ -119,3 +120,17 @@ def test_concurrent_queries_take_one_round_each(create_cluster):
     cluster.operate("task", "finish", "queries")
     for loop in loops:
         loop.result(TIMEOUT_SECONDS)
+
+
+def test_a_new_duration_undoes_no_other_setting(create_cluster):
+    cluster = QueryCluster(create_cluster)
+    cluster.answer_stats(cluster.start_stats("columns.x.range = [0, 100]"), RECORDS)
+    task = proofgate.QueryTask(cluster.operator_config, duration=timedelta(seconds=77))
+    (path := cluster.directory / "change.toml").write_text("min_participants = 2")
+    cluster.operate("configure", path, "--task=queries")
+    asking = start_thread(task.sum_vectors, 1, max_value=9, sensitivity=1)
+    for bank in cluster.banks:
+        bank.await_query().answer_vector([1], sensitivity=1)
+    asking.result(TIMEOUT_SECONDS)
+    settings = cluster.operate("settings", "--task=queries").splitlines()
+    assert "min_participants = 2" in settings and 'duration = "1m 17s"' in settings

@@ -128,6 +128,10 @@ impl QueryTask {
         let find_files =
             |_| create_query_model(self.dimension).map(|it| get_model_files(&it.0, &it.1));
         for operation in operations {
+            if let Operation::Configure(_) = operation.split_task().1 {
+                Box::pin(self.configure_task()).await?;
+                continue;
+            }
             (self
                 .operator
                 .to_cluster()
@@ -135,6 +139,21 @@ impl QueryTask {
             .await?;
         }
         Ok(round)
+    }
+
+    /// Derives the settings from those at the head of the chain, so that the order undoes no other.
+    async fn configure_task(&self) -> Result<(), Error> {
+        let cluster = self.operator.to_cluster();
+        let create_operation = || async {
+            let task = Box::pin(cluster.open_query_task(&self.name, self.options.clone())).await?;
+            let mut setup = task.setup.into_iter();
+            (setup.find(|it| matches!(it, Operation::Configure(_))))
+                .ok_or_else(|| Error::NotFound("no setting needs a change".into()))
+        };
+        match self.operator.operate_on_head(create_operation).await {
+            Ok(_) | Err(Error::NotFound(_)) => Ok(()),
+            Err(error) => Err(error),
+        }
     }
 
     /// Returns the first round that asks `query`, and whether this call has ordered it. It waits for the queries that

@@ -95,7 +95,7 @@ impl Operation {
             LoadModel { .. } | ReplaceModel(_) => {
                 matches!(later, LoadModel { .. } | ReplaceModel(_))
             }
-            Pause | Resume { .. } => matches!(later, Pause | Resume { .. }),
+            Pause | Resume { .. } | OpenRounds { .. } => *later == Pause || later.opens_rounds(),
             // These name their whole subject, or the state machine refuses them once it has changed.
             Configure(_)
             | Drain(_)
