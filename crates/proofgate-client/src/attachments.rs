@@ -43,7 +43,8 @@ impl Session {
             let request = ListOrders {
                 skipped_count: known.order_count,
             };
-            let orders = (self.call_coordinators(request, Schedule::BULK, |_| Ok(()))).await?;
+            let orders =
+                (self.call_coordinators(request, Schedule::LARGE_RESPONSE, |_| Ok(()))).await?;
             // They do not lead to the head of an earlier round, or after an eviction that has dropped orders.
             position = follow_orders(task, known, &orders, head);
         }
@@ -56,7 +57,8 @@ impl Session {
                         .map(drop)
                         .ok_or(AnswerError::UnlinkedOrders(announcement.round))
                 };
-                let orders = self.call_coordinators(ListOrders::default(), Schedule::BULK, check);
+                let orders =
+                    self.call_coordinators(ListOrders::default(), Schedule::LARGE_RESPONSE, check);
                 follow(&orders.await?).expect("the answer was checked")
             }
         };

@@ -44,6 +44,10 @@ const MINORITY_DELAY_COUNT: u32 = 5;
 /// The most that a slow response adds to the hedge delay of the next call. With it, a poll still
 /// reaches a majority within the shortest body window, 4 s.
 const MAX_HEDGE_EXTENSION: Duration = Duration::from_secs(2);
+/// The interval over which a large response must keep the link busy.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(2);
+/// The longest time for which such a response delays a hedge, since it may turn out to be invalid.
+const MAX_PROGRESS_DELAY: Duration = Duration::from_secs(60);
 
 /// The timing of one call.
 #[derive(Clone, Copy)]
@@ -62,6 +66,8 @@ pub(crate) struct Schedule<'a> {
     pub is_broadcast: bool,
     /// Whether the coordinators beyond a majority are called as early as the others.
     pub includes_minority: bool,
+    /// Whether hedges and `timeouts.request` wait while a response fills the caller's link.
+    pub is_response_large: bool,
     /// The data that follows the request, in chunks.
     pub attachments: &'a [Bytes],
 }
@@ -76,6 +82,7 @@ impl Schedule<'_> {
         is_urgent: false,
         is_broadcast: false,
         includes_minority: false,
+        is_response_large: false,
         attachments: &[],
     };
     /// The first call of a session, which may be close to a deadline and knows no coordinator that answers.
@@ -88,6 +95,12 @@ impl Schedule<'_> {
         hedge_delay: Duration::from_secs(1),
         attempt_timeout: Duration::from_secs(60),
         ..Self::IMMEDIATE
+    };
+    /// A response of up to 128 MiB, which takes 18 minutes on the slowest supported link.
+    pub const LARGE_RESPONSE: Self = Self {
+        attempt_timeout: Duration::from_secs(36 * 60),
+        is_response_large: true,
+        ..Self::BULK
     };
 
     /// A long poll that follows `pending_count` pending answers.
@@ -214,6 +227,10 @@ impl Session {
         let expire = async {
             sleep(schedule.wait).await;
             sleep_while_running(timeout).await;
+            if schedule.is_response_large {
+                let wait = self.0.client.wait_while_receiving(PROGRESS_INTERVAL);
+                _ = tokio::time::timeout(schedule.attempt_timeout, wait).await;
+            }
         };
         tokio::select! {
             biased;
@@ -370,8 +387,13 @@ impl Session {
         };
         let extension =
             (*self.0.hedge_extension.lock()).max(self.0.client.get_round_trip(&coordinators[0].1));
-        let turns = stream::iter(1..coordinator_count)
-            .then(move |position| wait_for_turn(position, coordinator_count, schedule, extension));
+        let turns = stream::iter(1..coordinator_count).then(move |position| async move {
+            wait_for_turn(position, coordinator_count, schedule, extension).await;
+            if schedule.is_response_large {
+                let wait = self.0.client.wait_while_receiving(PROGRESS_INTERVAL);
+                _ = tokio::time::timeout(MAX_PROGRESS_DELAY, wait).await;
+            }
+        });
         let results = run_hedged(
             coordinators.into_iter().map(run_attempt),
             1,

@@ -19,7 +19,9 @@ impl Session {
             let name = name.to_owned();
             cluster.to_task(NamedTask { id, name })
         };
-        let saved_id = storage::read_task_id(cluster.get_directory(), name)?;
+        let saved_id = storage::read_task_id(cluster.get_directory(), name)
+            .inspect_err(|error| tracing::warn!(%error, "cannot read the cached id of the task"))
+            .unwrap_or_default();
         let find = Box::pin(cluster.find_task(name));
         let summary = match saved_id {
             None => find.await?,

@@ -190,19 +190,25 @@ impl Client {
         request: R,
         timeout: Duration,
     ) -> Result<R::Response, Status> {
-        let mut call = pin!(self.call(endpoint, request, timeout * MAX_BULK_TIMEOUT_COUNT));
+        let call = self.call(endpoint, request, timeout * MAX_BULK_TIMEOUT_COUNT);
+        tokio::select! {
+            biased;
+            result = call => result,
+            () = self.wait_while_receiving(timeout) => {
+                let message = format!("{endpoint} did not respond to {} within {timeout:?}", R::PATH);
+                Err(Status::deadline_exceeded(message))
+            }
+        }
+    }
+
+    /// Returns after the first `interval` in which responses have not kept this client's link busy.
+    pub async fn wait_while_receiving(&self, interval: Duration) {
         loop {
             let (_, initial_bytes) = self.get_byte_counts();
-            if let Ok(result) = tokio::time::timeout(timeout, &mut call).await {
-                return result;
-            }
+            tokio::time::sleep(interval).await;
             let byte_count = self.get_byte_counts().1 - initial_bytes;
-            if (byte_count as f64) < BUSY_BYTES_PER_SECOND * timeout.as_secs_f64() {
-                let message = format!(
-                    "{endpoint} did not respond to {} within {timeout:?}",
-                    R::PATH
-                );
-                return Err(Status::deadline_exceeded(message));
+            if (byte_count as f64) < BUSY_BYTES_PER_SECOND * interval.as_secs_f64() {
+                return;
             }
         }
     }

@@ -60,6 +60,9 @@ fn parse_setting(text: &str) -> anyhow::Result<(String, SettingValue)> {
         Ok(Value::Integer(value)) => SettingValue::Integer(value),
         Ok(Value::Float(value)) => SettingValue::Float(value),
         Ok(Value::String(value)) => SettingValue::Text(value),
+        _ if value.to_lowercase().parse::<bool>().is_ok() => bail!(
+            "{value} would be a text, which is true in Python; write true or false in lowercase, or put a text in double quotes"
+        ),
         _ if value.starts_with(|first: char| first.is_alphabetic() || first == '/') => {
             SettingValue::Text(value.into())
         }

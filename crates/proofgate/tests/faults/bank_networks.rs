@@ -9,7 +9,11 @@ use futures::future::join_all;
 use proofgate_client::{
     Answer, Bank, ClientConfig, Error, PreparedSubmission, Round, SendOptions, Session,
 };
-use proofgate_core::{BankId, Refusal, Role, state::Phase, timeouts::MIN_SILENCE_TIMEOUT};
+use proofgate_core::{
+    BankId, Refusal, Role,
+    state::{AttachmentChange, Operation, Phase},
+    timeouts::MIN_SILENCE_TIMEOUT,
+};
 use proofgate_transport::Endpoint;
 use tokio::join;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -512,4 +516,30 @@ async fn download_completes_although_a_nat_has_dropped_every_connection() {
     let download = session.download(&sources, state.model);
     let model = timeout(Duration::from_secs(12), download).await.unwrap();
     assert_eq!(model.unwrap().len() as u64, state.model.length);
+}
+
+#[tokio::test]
+async fn attachments_arrive_although_their_download_outlasts_the_request_timeout() {
+    let cluster = Cluster::start(create_setup(100, 1)).await;
+    for version in 0..2 {
+        let change = AttachmentChange {
+            files: [("schema".into(), Some(vec![version; 1_000_000].into()))].into(),
+            ..AttachmentChange::default()
+        };
+        (cluster.operator.operate(Operation::Attach(change)).await).unwrap();
+    }
+    cluster.open_round().await;
+    let link = BankLink::start().await;
+    let round = link
+        .open_bank(&cluster, 1)
+        .await_next_round()
+        .await
+        .unwrap();
+    let path = (cluster.nodes.get_directory()).get_bank_config_path(BankId(1));
+    let mut config = link.load_config(&path);
+    config.timeouts.request = Duration::from_secs(4);
+    link.state.lock().downstream_time_per_byte = Duration::from_micros(4);
+    let bank = Bank::open(&config).unwrap();
+    let attachments = bank.fetch_attachments(&round).await.unwrap();
+    assert_eq!(attachments.files["schema"][0], 1);
 }

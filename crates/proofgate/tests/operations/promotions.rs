@@ -7,6 +7,7 @@ use proofgate_core::{
     state::{Operation, Promotion},
 };
 use proofgate_sim::workload::Topology;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::{
     approvals::{approve, create_operator, format_addition, propose, start_shared_cluster},
@@ -17,6 +18,7 @@ use crate::{
         cluster::{TestCluster, create_settings},
         parse_principal, wait_until,
     },
+    tasks::{CREATE_WIRE, write_task_files},
 };
 
 const GET: &str = "proofgate model get --tag production --output model";
@@ -203,4 +205,30 @@ async fn promoted_model_outlasts_retention_every_first_disk_an_eviction_and_a_re
         proofgate audit verify-export export --consortium ../consortium.toml",
     );
     assert_contains(&verified, &format!("verified: the promoted model {hash}"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn wait_for_a_promotion_of_a_task_begins_in_an_outage_with_a_corrupt_cache() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    write_task_files(&cluster.operator_shell, &create_settings());
+    cluster.run_operator(CREATE_WIRE);
+    cluster.run_operator("promote 0 --tag production --task wire");
+    let shell = cluster.get_bank_shell(1);
+    shell.run_script(&format!(
+        "{GET} --task wire; rm model; echo corrupt > $(find . -name task-wire.bin)"
+    ));
+    let config = "consortium = '../../consortium.toml'\ntimeouts.request = '3s'";
+    shell.write_file("brief.toml", config);
+    cluster.kill_nodes();
+
+    let script = format!("exec {GET} --task wire --wait --config brief.toml");
+    let mut command = tokio::process::Command::from(shell.build_command(&script));
+    let mut child = (command.stderr(Stdio::piped()).kill_on_drop(true).spawn()).unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    let mut read_line = async || (lines.next_line().await.unwrap()).expect("the command waits");
+    while !read_line().await.contains("still waiting") {}
+    for node in cluster.list_nodes(Role::Coordinator) {
+        cluster.start_node(node).unwrap();
+    }
+    assert!(child.wait().await.unwrap().success());
 }

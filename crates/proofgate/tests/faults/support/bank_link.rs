@@ -41,6 +41,8 @@ pub struct LinkState {
     pub is_very_slow: bool,
     /// The delay of what new connections receive.
     pub round_trip: Duration,
+    /// The time in which each connection receives a byte.
+    pub downstream_time_per_byte: Duration,
     pub blocked_addresses: BTreeSet<String>,
     /// The path to this address drops large packets, and passes those of the other direction.
     pub black_hole_address: Option<String>,
@@ -191,7 +193,7 @@ async fn run_tunnel(client: TcpStream, state: Arc<Mutex<LinkState>>) -> std::io:
             server_reader,
             client_writer,
             (passes_downstream, |_| false),
-            |_, _| Duration::ZERO,
+            |_, length| state.lock().downstream_time_per_byte * length as u32,
             round_trip
         )
     )
