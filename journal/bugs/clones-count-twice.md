@@ -13,3 +13,5 @@ Take a module whose two layers share one matrix, and one whose second layer is a
 for one of them. Refusing both would refuse each `nn.TransformerEncoder`. A module shows its ties, and `write_initial_model` uses them.
 
 A bank knows its ties, but cannot count the tensor once: the proof bounds the norm of all coordinates, and with an update of only one clone, the published clones would differ. The receipt's `clipping` shows the norm that counted.
+
+`load_into` warns such a bank once, and names the missing declaration (`test_a_module_that_ties_undeclared_clones_names_the_missing_role`). The norm still counts both.

@@ -75,3 +75,8 @@ all stored models with two `Dense(64)`, of which nearly all banks share one prog
 
 **Checked by another model:** the arguments are valid for a bare list of arrays and for a file of release 0.4. The list was **not complete**: branches that differ by a slice, an output of a split, a dilation or the order of a subtraction were still swapped, which the second digest above now refuses.
 Undecidability excludes only an exact check, and not a demand for names, so two `Lambda` layers that differ in a constant, which are still swapped silently, are a limit by choice.
+
+## Branches that differ in their code
+
+`write_initial_model` demands names if two layers have equal labels, and their branches differ in the code, the constants or the closure of a `Lambda`, or in the class or the constant attributes of a custom layer.
+Recording a digest of that code was rejected, since bytecode differs between versions of Python. Files that exist keep the gap. **Test:** `test_branches_that_differ_only_in_their_code_need_names`.

@@ -15,31 +15,33 @@ def find_peft_model(module: Any) -> Any:
     return next((each for each in module.modules() if getattr(each, "peft_config", None)), None)
 
 
-def find_adapter_aliases(module: Any, names: Iterable[str]) -> dict[str, str | None]:
-    """Map the tensors of the active adapter to the names that they have if it is called "default".
-
-    The tensors of other adapters map to None. The result is empty if several adapters are active.
-    """
+def list_active_adapters(module: Any) -> frozenset[str]:
     if (peft_model := find_peft_model(module)) is None:
-        return {}
-    adapters = list(peft_model.peft_config)
-    active = getattr(peft_model, "active_adapters", adapters) if len(adapters) > 1 else adapters
-    active = active() if callable(active) else active
-    if len(active) != 1:
+        return frozenset()
+    if len(peft_model.peft_config) == 1:
+        return frozenset(peft_model.peft_config)
+    # After `inject_adapter_in_model`, only the layers have the attribute.
+    values = (getattr(layer, "active_adapters", None) for layer in peft_model.modules())
+    active = next(filter(None, values), peft_model.peft_config)
+    return frozenset(active() if callable(active) else active)
+
+
+def find_adapter_tensors(module: Any, names: Iterable[str]) -> dict[str, tuple[str, str]]:
+    """Map each tensor of an adapter to that adapter, and to its name under "default"."""
+    if (peft_model := find_peft_model(module)) is None:
         return {}
     # PEFT keeps a layer's adapters in a ModuleDict, a ParameterDict or a BufferDict.
     paths = {
-        f"{path}.{adapter}": f"{path}.default" if adapter in active else None
+        f"{path}.{adapter}": (adapter, f"{path}.default")
         for path, layer in module.named_modules(remove_duplicate=False)
-        if hasattr(type(layer), "keys") and set(layer.keys()) <= set(adapters)
-        for adapter in adapters
+        if hasattr(type(layer), "keys") and set(layer.keys()) <= set(peft_model.peft_config)
+        for adapter in peft_model.peft_config
     }
-    aliases: dict[str, str | None] = {}
-    for name in names:
-        for path in filter(paths.__contains__, list_ancestors(name)):
-            alias = paths[path]
-            aliases[name] = alias and alias + name.removeprefix(path)
-    return aliases
+    return {
+        name: (paths[path][0], paths[path][1] + name.removeprefix(path))
+        for name in names
+        for path in filter(paths.__contains__, list_ancestors(name))
+    }
 
 
 def label_scalings(module: Any, names: Container[str]) -> dict[str, str]:

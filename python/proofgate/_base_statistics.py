@@ -20,6 +20,8 @@ from proofgate.errors import InvalidTensorError
 
 # The record is an attribute of its layer, so a wrapper and a copy of the module have it too.
 _RECORD_ATTRIBUTE = "_proofgate_base_record"
+# Its entry with the directories that have the record. No buffer has this name.
+_PATHS_KEY = "."
 _SAMPLE_SIZE = 32
 
 _logger = logging.getLogger("proofgate")
@@ -31,11 +33,13 @@ def reset_base_statistics(
     base_names: Collection[str],
     keep_statistics: bool,
     is_new_base: bool | None,
-    directory: Path | None,
+    task_directory: str | None,
+    is_bank: bool,
 ) -> None:
     """Give the buffers in `base_names` the values that they had at the first load of their base.
 
     If its parameters have changed too, only `is_new_base` can tell rounding from another base.
+    Each task's directory has its own record, which only a load that `is_bank` writes.
     """
     names = {id(source.tensors[name]): name for name in source.buffer_names if name in base_names}
     buffers = {
@@ -49,12 +53,27 @@ def reset_base_statistics(
         return
     sample, tensors = _sample_parameters(source, base_names), [it[2] for it in buffers.values()]
     own_samples = {records[key][0] for records, key, _ in buffers.values() if key in records}
-    directory = directory and directory / _digest_text(repr([list(it.shape) for it in tensors]))
-    saved = _read_record(directory, sample, tensors) if directory and not own_samples else None
+    shapes = _digest_text(repr([list(it.shape) for it in tensors]))
+    directory = Path(task_directory, "base-statistics", shapes) if task_directory else None
+    # A record that no bank has saved can have been taken from a checkpoint.
+    saved_paths = set().union(*(it[0].get(_PATHS_KEY, ()) for it in buffers.values()))
+    saved = _read_record([directory], sample, tensors) if directory and not saved_paths else None
+    if directory and not (saved_paths or saved or is_new_base):
+        saved = _read_other_task_record(directory, sample, tensors)
+        is_changed = saved is not None and not all(map(_is_rounded_copy, tensors, saved[1]))
+        if is_changed and is_new_base is None:
+            if not keep_statistics:
+                raise InvalidTensorError(
+                    f"the running statistics of the base, such as {format_names(list(buffers), 1)},"
+                    " differ from those that it had in another task. If training has changed them,"
+                    " pass is_new_base=False to reset them. If this task has a base with other"
+                    " statistics, pass is_new_base=True once to keep them"
+                )
+            return
     originals, changed_names, unclear_names = {}, [], []
     for index, (name, (records, key, buffer)) in enumerate(buffers.items()):
-        default = (saved[0], saved[1][index]) if saved else (sample, None)
-        previous_sample, values = records.get(key, default)
+        record = (saved[0], saved[1][index]) if saved else records.get(key, (sample, None))
+        previous_sample, values = record
         if values is None or is_new_base or values.shape != buffer.shape:
             previous_sample, values = sample, buffer.detach().to("cpu", copy=True)
         is_changed = not _is_rounded_copy(buffer, values)
@@ -74,9 +93,14 @@ def reset_base_statistics(
         # Writing equal values would copy the pages of a mapped checkpoint.
         if not (keep_statistics or buffer.equal(values := originals[name][1].to(buffer))):
             buffer.data.copy_(values)
-    if directory and not unclear_names and (is_new_base or own_samples != {sample}):
+    is_outdated = bool(is_new_base) or own_samples != {sample}
+    saved_paths = set() if is_outdated else saved_paths
+    if directory and is_bank and not unclear_names and str(directory) not in saved_paths:
+        saved_paths.add(str(directory))
         outdated_samples = set() if is_new_base else own_samples - {sample}
         _write_record(directory, sample, [it[1] for it in originals.values()], outdated_samples)
+    for records, _, _ in buffers.values() if saved_paths else ():
+        records[_PATHS_KEY] = saved_paths
     if changed_names and not keep_statistics:
         _logger.warning(
             "training has changed the running statistics %s of the base, which the model lacks,"
@@ -86,19 +110,29 @@ def reset_base_statistics(
         )
 
 
-def _read_record(directory: Path, sample: str, buffers: list[Any]) -> tuple[str, list[Any]] | None:
+def _read_other_task_record(
+    directory: Path, sample: str, buffers: list[Any]
+) -> tuple[str, list[Any]] | None:
+    """Return the record that another task in the state directory has for the same parameters."""
+    paths = directory.parents[2].glob(f"*/base-statistics/{directory.name}/{sample}.pt")
+    return _read_record([it.parent for it in paths if it.parent != directory], sample, buffers)
+
+
+def _read_record(
+    directories: list[Path], sample: str, buffers: list[Any]
+) -> tuple[str, list[Any]] | None:
     """Return the saved sample and statistics that equal the base's, or else the latest ones."""
     import torch
 
     ranked = []
-    for path in directory.glob("*.pt"):
+    for path in (path for directory in directories for path in directory.glob("*.pt")):
         try:
             values = torch.load(path, weights_only=True)
             is_equal = all(map(_is_rounded_copy, buffers, values))
             ranked.append((path.stem == sample, is_equal, path.stat().st_mtime, path.stem, values))
         except Exception as error:  # A corrupt file can raise an error of any type.
             _logger.warning("cannot read the statistics of a PEFT base in %s: %r", path, error)
-    return max(ranked)[-2:] if ranked else None
+    return max(ranked, key=lambda it: it[:4])[-2:] if ranked else None
 
 
 def _write_record(directory: Path, sample: str, values: list[Any], outdated: set[str]) -> None:

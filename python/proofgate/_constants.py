@@ -56,8 +56,11 @@ def check_constants(
 
 def has_changed(matcher: Matcher, name: str, tensor: Any) -> bool:
     """Return whether `name` is frozen and `tensor` differs, other than by a narrower dtype."""
-    if matcher.get_role(name) != "frozen" or not is_float(tensor):
-        return False
+    is_frozen = matcher.get_role(name) == "frozen" and is_float(tensor)
+    return is_frozen and differs_from_model(matcher, name, tensor)
+
+
+def differs_from_model(matcher: Matcher, name: str, tensor: Any) -> bool:
     values = decode_tensor(*encode_initial_tensors({name: tensor})[0])
     if np.array_equal(values, published := matcher.copy_array(name), equal_nan=True):
         return False

@@ -51,12 +51,13 @@ def check_client_layers(
         layers = [it for it in models if _has_weights(it, reply)]
     calls.clear()
     for layer in layers:
-        own_labels = dict(label_variables(layer))
-        local = {
-            f"{index}/{it.name}": own_labels.get(id(it), "")
-            for index, it in enumerate(layer.weights)
-        }
-        check_label_order(dict(zip(local, order, strict=True)), local, model._matcher.labels)
+        names = {id(it): f"{index}/{it.name}" for index, it in enumerate(layer.weights)}
+        labels, full_labels = (
+            {names[key]: it for key, it in label_variables(layer, is_full=is_full) if key in names}
+            for is_full in (False, True)
+        )
+        matches = dict(zip(names.values(), order, strict=True))
+        check_label_order(matches, labels, full_labels, model._matcher.labels)
 
 
 def _list_keras_packages() -> list[Any]:

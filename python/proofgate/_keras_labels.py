@@ -4,15 +4,22 @@ A *label* says which of its like siblings a layer or variable is. In a custom la
 is its explicit name, or else the attribute that holds it. In a Functional model, it is its explicit
 name, or else the inputs on which it depends and its activation. If a sibling has those too, `#`
 and a digest of the operations before and after it follow.
+
+A local tensor can have another shape at each bank. Its *full* label therefore tells it from the
+siblings of every shape.
 """
 
 import hashlib
+import inspect
 import re
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from contextlib import suppress
+from functools import partial
+from itertools import product
 from typing import Any
 
+from proofgate._keras import has_base_class
 from proofgate._names import format_names
 from proofgate.errors import InvalidTensorError
 
@@ -30,17 +37,35 @@ def has_explicit_name(owner: Any) -> bool:
     return class_names.isdisjoint({stem, re.sub("^(forward|backward|private)", "", stem)})
 
 
-def label_variables(layer: Any, prefix: str = "") -> Iterator[tuple[int, str]]:
+def label_variables(
+    layer: Any, prefix: str = "", *, is_full: bool = False
+) -> Iterator[tuple[int, str]]:
     """Yield the id of each variable that has a label, with those of its layers before its own."""
     sublayers = [it for it in layer._flatten_layers(False, False) if it.weights]
     nested_ids = {id(variable) for sublayer in sublayers for variable in sublayer.weights}
     variables = [variable for variable in layer.weights if id(variable) not in nested_ids]
-    labels = _label_siblings(layer, [*sublayers, *variables])
+    labels = _label_siblings(layer, [*sublayers, *variables], is_full)
     for variable in variables:
         if label := prefix + labels.get(id(variable), ""):
             yield id(variable), label
     for sublayer in sublayers:
-        yield from label_variables(sublayer, prefix + labels.get(id(sublayer), ""))
+        own_prefix = prefix + labels.get(id(sublayer), "")
+        yield from label_variables(sublayer, own_prefix, is_full=is_full)
+
+
+def select_full_labels(
+    labels: Mapping[str, str],
+    full_labels: Mapping[str, str],
+    table_names: Collection[str],
+    is_local: Callable[[str], bool],
+) -> dict[str, str]:
+    """Return those that a model records. The import of its file can declare a table local."""
+    return {
+        name: label
+        for name, label in full_labels.items()
+        if is_local(name)
+        or (name in table_names and name not in labels and _UNKNOWN_LABEL not in label.split("/"))
+    }
 
 
 def check_labels_known(labels: Mapping[str, str]) -> None:
@@ -52,25 +77,50 @@ def check_labels_known(labels: Mapping[str, str]) -> None:
         )
 
 
+def check_branches_known(model: Any) -> None:
+    """Fail if only Python code, which no label can describe, tells two unnamed layers apart."""
+    for layer in filter(_is_functional, model._flatten_layers()):
+        sublayers = [it for it in layer._flatten_layers(False, False) if it.weights]
+        labels = _label_siblings(layer, sublayers, False)
+        digests, first_layers = _digest_graph(layer, True, has_code=True), dict[str, Any]()
+        for sublayer in (it for it in sublayers if "#" in labels.get(id(it), "")):
+            first = first_layers.setdefault(labels[id(sublayer)], sublayer)
+            if digests.get(id(first)) != digests.get(id(sublayer)):
+                raise InvalidTensorError(
+                    f'only the code of a Lambda or a custom layer tells the layers "{first.name}"'
+                    f' and "{sublayer.name}" apart; give each a name that Keras would not generate'
+                )
+
+
 def check_label_order(
-    matches: Mapping[str, str], local_labels: Mapping[str, str], labels: Mapping[str, str]
+    matches: Mapping[str, str],
+    local_labels: Mapping[str, str],
+    full_labels: Mapping[str, str],
+    labels: Mapping[str, str],
 ) -> None:
     """Fail if a tensor's label differs from its counterpart's, and is that of another tensor."""
     check_labels_known({it: local_labels.get(it, "") for it in matches if matches[it] in labels})
-    full_pairs = {it: (local_labels.get(it, ""), labels.get(matches[it], "")) for it in matches}
     # A bank's own operation, such as a dropout, changes every digest.
-    short_pairs = {
-        it: (_DIGEST_PATTERN.sub("", local_label), _DIGEST_PATTERN.sub("", label))
-        for it, (local_label, label) in full_pairs.items()
-    }
-    for pairs in (short_pairs, full_pairs):
-        pairs = {it: pair for it, pair in pairs.items() if all(pair) and pair[0] != pair[1]}
-        unmatched_labels = {label for _, label in pairs.values()}
-        for local_name, (local_label, label) in pairs.items():
-            if local_label in unmatched_labels:
+    for has_digests, own_labels in product((False, True), (local_labels, full_labels)):
+        shorten = partial(_shorten_label, has_digests=has_digests)
+        pairs = {}
+        for local_name, name in matches.items():
+            label = shorten(labels.get(name, ""))
+            forms = [shorten(it.get(local_name, "")) for it in (local_labels, full_labels)]
+            # The model has no full label for the shared tensor that a local one can be taken for.
+            if label not in filter(None, forms) and (label or own_labels is full_labels):
+                pairs[local_name] = shorten(own_labels.get(local_name, "")), label
+        unmatched_labels = {label for own_label, label in pairs.values() if own_label and label}
+        for local_name, (own_label, label) in pairs.items():
+            if own_label in unmatched_labels:
                 raise _create_order_error(
-                    f'"{local_name}" ({local_label})', f'"{matches[local_name]}" ({label})'
+                    f'"{local_name}" ({own_label})',
+                    f'"{matches[local_name]}" ({label or "no label"})',
                 )
+
+
+def _shorten_label(label: str, has_digests: bool) -> str:
+    return label if has_digests else _DIGEST_PATTERN.sub("", label)
 
 
 def check_name_order(matches: Mapping[str, str], explicit_names: Collection[str] = ()) -> None:
@@ -97,12 +147,11 @@ def _create_order_error(local_tensor: str, tensor: str) -> InvalidTensorError:
     )
 
 
-def _label_siblings(layer: Any, children: list[Any]) -> dict[int, str]:
-    """Map the id of each of `children` that has the shapes of another to its label and a slash."""
-    class_names = {base.__name__ for base in type(layer).__mro__}
-    if "Functional" in class_names and "Sequential" not in class_names:
+def _label_siblings(layer: Any, children: list[Any], is_full: bool) -> dict[int, str]:
+    """Map the id of each of `children` that has a like sibling to its label and a slash."""
+    if _is_functional(layer):
         paths, digests = _list_input_paths(layer), _digest_branches(layer)
-    elif "Sequential" in class_names or type(layer).__module__.startswith(("keras.", "tf_keras.")):
+    elif has_base_class(layer, "Sequential") or _is_built_in(layer):
         return {}  # The order is that of the computation, or fixed by the code of Keras.
     else:
         # PyTorch keeps the attributes that are modules apart. The preferred path comes last.
@@ -113,7 +162,7 @@ def _label_siblings(layer: Any, children: list[Any]) -> dict[int, str]:
     for child in children:
         shapes = frozenset(tuple(it.shape) for it in getattr(child, "weights", [child]))
         label = child.name if has_explicit_name(child) else paths.get(id(child), "")
-        groups[shapes][label].append(id(child))
+        groups[is_full or shapes][label].append(id(child))
     return {
         child_id: f"{label}/"
         if len(child_ids) == 1
@@ -123,6 +172,14 @@ def _label_siblings(layer: Any, children: list[Any]) -> dict[int, str]:
         for label, child_ids in group.items()
         for child_id in child_ids
     }
+
+
+def _is_functional(layer: Any) -> bool:
+    return has_base_class(layer, "Functional") and not has_base_class(layer, "Sequential")
+
+
+def _is_built_in(layer: Any) -> bool:
+    return type(layer).__module__.startswith(("keras.", "tf_keras."))
 
 
 def _find_attributes(value: Any, path: str) -> Iterator[tuple[int, str]]:
@@ -166,12 +223,15 @@ def _digest_branches(model: Any) -> dict[int, str]:
     return {key: it if counts[it] == 1 else detailed_digests[key] for key, it in digests.items()}
 
 
-def _digest_graph(model: Any, is_detailed: bool) -> dict[int, str]:
+def _digest_graph(model: Any, is_detailed: bool, has_code: bool = False) -> dict[int, str]:
     nodes = [it for _, level in sorted(model._nodes_by_depth.items(), reverse=True) for it in level]
     digests: dict[int, str] = {}
     for node in nodes:
         parents = [(digests.get(id(it), ""), edge) for it, edge in _list_edges(node, is_detailed)]
-        digests[id(node)] = _digest_values(_describe_node(node, is_detailed), sorted(parents))
+        code = _describe_code(_get_operation(node)) if has_code else []
+        digests[id(node)] = _digest_values(
+            _describe_node(node, is_detailed), sorted(parents), *code
+        )
     children, layers = defaultdict[int, list[Any]](list), defaultdict[int, list[str]](list)
     for node in reversed(nodes):
         digest = _digest_values(digests[id(node)], sorted(children[id(node)]))
@@ -212,6 +272,28 @@ def _describe_node(node: Any, is_detailed: bool) -> list[Any]:
     constants = [it for it in (*settings, *_list_operands(node)) if _is_constant(it, is_detailed)]
     lambda_code = getattr(getattr(operation, "function", None), "__code__", None)
     return [type(operation).__name__, constants, lambda_code and lambda_code.co_names]
+
+
+def _describe_code(operation: Any) -> list[Any]:
+    """Return what a `Lambda` or a custom layer computes with. It is valid in this process only."""
+    if has_base_class(operation, "Lambda"):
+        return [_describe_function(operation.function), operation.arguments]
+    if _is_built_in(operation):
+        return []
+    attributes = sorted(it for it in vars(operation).items() if not hasattr(type(operation), it[0]))
+    return [id(type(operation))] + [
+        _describe_function(value) if inspect.isfunction(value) else value
+        for _, value in attributes
+        if inspect.isfunction(value) or _is_constant(value, True)
+        if not (isinstance(value, str) and operation.name in value)
+    ]
+
+
+def _describe_function(function: Any) -> Any:
+    if not inspect.isfunction(function):
+        return function
+    code, cells = function.__code__, [it.cell_contents for it in function.__closure__ or ()]
+    return code.co_code, code.co_consts, code.co_names, function.__defaults__, cells
 
 
 def _digest_values(*values: Any) -> str:

@@ -1,26 +1,26 @@
 """Loads a model into a module, and records what `submit` must know about that module."""
 
 import hashlib
-import itertools
 import logging
-import sys
 import weakref
 from collections.abc import Hashable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
 from proofgate._base_statistics import reset_base_statistics
-from proofgate._checkpoints import Conversion, find_conversion
+from proofgate._checkpoints import find_conversion
 from proofgate._constants import list_batch_norm_statistics
 from proofgate._kept import LoadHistory, Origin, TreeHistory
 from proofgate._keras import is_keras_model
+from proofgate._load import Load, load_indices
 from proofgate._matching import Matcher
+from proofgate._memory import check_no_overlap, find_overlap
 from proofgate._names import format_names, matches_pattern
-from proofgate._provenance import record_loaded_tensors
+from proofgate._provenance import get_task_key, is_other_task, record_assignments
+from proofgate._roles import check_not_local_elsewhere, record_local_roles
 from proofgate._sources import Source, identify_memory, is_torch_module, read_source
 from proofgate._storage import check_ranks_agree, is_sharded
 from proofgate._targets import assign_arrays
@@ -30,62 +30,12 @@ from proofgate.errors import InvalidTensorError
 _logger = logging.getLogger("proofgate")
 
 
-@dataclass(frozen=True, eq=False)
-class Load:
-    """What one call of `load_into` has found in its module, and done to it."""
-
-    index: int
-    """The number of earlier loads in this process."""
-    model_hash: str
-    bank_key: str | None
-    round_number: int | None
-    """The round that trains the loaded `Model`, if there is one."""
-    module_id: int
-    tree: Any
-    """The dict that was loaded, whose id no other may get while this load is known by it."""
-    conversion: Conversion | None
-    local_names: list[str]
-    """The names of the module, after `conversion`."""
-    matches: dict[str, str]
-    """Only a module shows which of its adapters is active, and its `state_dict()` does not."""
-    module_only_names: set[str]
-    skipped_names: set[str]
-    """The names in the model whose counterpart was left alone, so its difference is no update."""
-    unloaded_names: set[str]
-    """The names in the model that match `skip`, and that a larger module may have after all."""
-    absent_names: set[str]
-    """The names in the model that have no counterpart, or a quantized or offloaded one."""
-    narrow_dtypes: dict[str, str]
-    """The names in the model whose values were rounded to "BF16" or "F16"."""
-    constant_names: set[str]
-    """The names in the model whose counterpart may be state, even if their role is frozen."""
-    is_trainable: bool
-    later_loads: list["Load"] = field(default_factory=list)
-    """The later loads into a submodule or a wrapper, if either of the two has skipped a name.
-    Of those that repeat each other, only the last is listed."""
-
-    def has_skipped_names(self) -> bool:
-        return bool(self.skipped_names or self.unloaded_names)
-
-    def repeats_load(self, other: "Load") -> bool:
-        """Return whether both have found and done the same, whichever objects they have filled."""
-        return all(
-            value == vars(other)[name]
-            for name, value in vars(self).items()
-            if name not in ("index", "module_id", "tree", "conversion", "later_loads")
-        )
-
-    def is_tree_unreferenced(self) -> bool:
-        """Return whether only this load refers to its dict. A dict allows no weak reference."""
-        probe = replace(self, tree={})
-        return self.tree is not None and sys.getrefcount(self.tree) <= sys.getrefcount(probe.tree)
-
-
 @dataclass
 class _ModuleState:
     reference: weakref.ref[Any]
     history: LoadHistory
-    load: Load | None = None
+    loads: dict[Hashable, Load] = field(default_factory=dict)
+    """The last one for each task and adapter."""
 
 
 _modules: dict[int, _ModuleState] = {}
@@ -94,7 +44,6 @@ _trees: dict[Hashable, TreeHistory] = {}
 _tree_loads: dict[str, dict[Hashable, Load]] = {}
 """The distinct loads into dicts or with `skip`, for the hashes of the last loaded models."""
 _MAX_TREE_MODEL_COUNT = 8
-_load_indices = itertools.count()
 _reported_patterns: set[str] = set()
 """The patterns without a match that have had their warning."""
 
@@ -102,6 +51,7 @@ _reported_patterns: set[str] = set()
 def load_model(
     matcher: Matcher,
     origin: Origin | None,
+    directory: str | None,
     module: Any,
     keep_statistics: bool,
     skip: Sequence[str],
@@ -109,6 +59,7 @@ def load_model(
 ) -> Load:
     """Do what `Model.load_into` describes. The module is unchanged if it does not match."""
     own_source, model_hash = read_source(module), matcher.native.compute_hash()
+    bank_key = origin.bank.get_key() if origin else None
     if any(map(is_sharded, own_source.tensors.values())):
         check_ranks_agree(own_source.tensors, model_hash)
     source, conversion, own_skip = own_source, None, skip
@@ -134,15 +85,10 @@ def load_model(
     for local_name, name in loaded.items():
         matcher.check_loadable(name, source, local_name)
     matcher.check_ties(source, loaded)
-    private = {it: name for it, name in matches.items() if name in matcher.private_names}
-    skipped_tables = [
-        name
-        for name, kind in source.kinds.items()
-        if kind == "table"
-        and name not in loaded
-        and (matches_pattern(name, skip) or name in matches)
-    ]
-    matcher.check_private_ties(source, loaded | private, skipped_tables)
+    local_names = [it for it, name in matches.items() if name in matcher.private_names]
+    private_names = _list_private_names(source, matches, loaded, skip)
+    check_no_overlap(source, private_names, loaded)
+    check_not_local_elsewhere(bank_key, source, loaded)
     if own_source.has_adapter:
         if any(getattr(layer, "merged_adapters", None) for layer in module.modules()):
             raise InvalidTensorError(
@@ -151,14 +97,13 @@ def load_model(
             )
         base_names = module_only - own_source.adapter_aliases.keys()
         base_names = {name for name in base_names if not matches_pattern(name, skip)}
-        directory = Path(origin.bank.get_directory(), "base-statistics") if origin else None
         reset_base_statistics(
-            module, own_source, base_names, keep_statistics, is_new_base, directory
+            module, own_source, base_names, keep_statistics, is_new_base, directory, bool(origin)
         )
 
     native, is_tree = matcher.native, isinstance(module, Mapping)
     if is_tree:
-        owner = origin.bank.get_key() if origin else model_hash
+        owner = bank_key or model_hash
         tree_history = _trees.setdefault((owner, frozenset(source.tensors)), TreeHistory())
         statistics = _digest_statistics(matcher, source, loaded)
         kept_names = tree_history.select_kept_names(native, origin, keep_statistics, statistics)
@@ -179,33 +124,37 @@ def load_model(
         if local_name not in source.quantized_names
         and not (name in kept_names and _is_finite(source, local_name))
     }
-    if conversion:
-        arrays = conversion.restore_arrays(own_source, arrays)
-    assign_arrays(module, own_source, arrays)
-    trained_names = (it for it, name in loaded.items() if matcher.get_role(name) == "trained")
+    own_arrays = conversion.restore_arrays(own_source, arrays) if conversion else arrays
+    assign_arrays(module, own_source, own_arrays)
     result = read_source(module) if is_tree else source  # A dict has new arrays.
-    record_loaded_tensors(result, trained_names, model_hash)
+    record_assignments(matcher, bank_key, result, loaded, arrays)
+    record_local_roles(bank_key, result, local_names, loaded)
 
     untrainable_names = matches.keys() & (source.quantized_names | source.offloaded.keys())
     dtypes = {name: get_narrow_dtype(source.tensors[each]) for each, name in loaded.items()}
     constants = list_batch_norm_statistics(matcher, matches) if is_tree else source.constant_names
     load = Load(
-        next(_load_indices),
+        next(load_indices),
         model_hash,
-        origin.bank.get_key() if origin else None,
-        origin.ended_round + 1 if origin and origin.training_round else None,
-        id(module),
-        module if is_tree else None,
-        conversion,
-        list(source.tensors),
-        matches,
-        module_only,
-        skipped_names=set(matches.values()) - set(loaded.values()) - matcher.private_names,
-        unloaded_names={name for name in model_only if matches_pattern(name, skip)},
-        absent_names=model_only | {matches[name] for name in untrainable_names},
+        bank_key,
+        round_number=origin.ended_round + 1 if origin and origin.training_round else None,
+        module_id=id(module),
+        module=None if is_tree else weakref.ref(module),
+        tree=module if is_tree else None,
+        conversion=conversion,
+        local_names=list(source.tensors),
+        matches=matches,
+        adapter_names=source.adapter_names,
+        adapters=frozenset(source.adapter_names[it] for it in loaded if it in source.adapter_names),
+        module_only_names=frozenset(module_only),
+        private_names=frozenset(private_names) - frozenset(matches),
+        skipped_names=frozenset(matches.values()) - set(loaded.values()) - matcher.private_names,
+        unloaded_names=frozenset(name for name in model_only if matches_pattern(name, skip)),
+        absent_names=frozenset(model_only | {matches[name] for name in untrainable_names}),
         narrow_dtypes={name: dtype for name, dtype in dtypes.items() if dtype},
-        constant_names={loaded[name] for name in constants & loaded.keys()},
+        constant_names=frozenset(loaded[name] for name in constants & loaded.keys()),
         is_trainable=bool(own_source.parameter_names) or not own_source.frozen_names,
+        is_tree=is_tree,
     )
     _record_later_load(load, module)
     if is_tree:
@@ -218,20 +167,22 @@ def load_model(
         _record_tree_load(load)
     else:
         state.history.record_load(native, origin, loaded.values())
-        state.load = load
+        state.loads[get_task_key(bank_key), load.adapters] = load
         # Its weights can outlive the module, and what it has skipped must stay known.
         if load.has_skipped_names():
             _record_tree_load(replace(load, conversion=None))
     return load
 
 
-def find_module_loads(weights: Any, source: Source, model_hash: str) -> list[Load]:
+def find_module_loads(
+    weights: Any, source: Source, bank_key: str | None, model_hash: str
+) -> list[Load]:
     """Return the loads of the model with `model_hash` into the modules that `weights` belong to.
 
     They belong to the module that they are, or to those with which they share the most tensors.
     Their remaining tensors can belong to further modules, as if each submodule was loaded alone.
     """
-    modules = _list_loaded_modules(model_hash)
+    modules = _list_loaded_modules(bank_key, model_hash)
     if loads := [load for load, module in modules.items() if module is weights]:
         return loads
     identities = set(filter(None, map(identify_memory, source.tensors.values())))
@@ -247,16 +198,23 @@ def find_module_loads(weights: Any, source: Source, model_hash: str) -> list[Loa
     return loads
 
 
-def list_bank_loads(bank_key: str | None, model_hash: str, own_loads: Sequence[Load]) -> list[Load]:
-    """Return a bank's loads of the model with `model_hash`, through any `Model` object.
+def list_bank_loads(bank_key: str | None, model_hash: str, round_number: int) -> list[Load]:
+    """Return a bank's loads of the model with `model_hash`, through any `Model` or `Reader`.
 
-    The round after an abort has the same model. Its `own_loads` replace those of earlier rounds.
+    The round after an abort has the same model. Loads for `round_number` replace earlier ones.
     """
-    round_number = max((load.round_number or 0 for load in own_loads), default=0)
-    loads = [state.load for state in list(_modules.values()) if state.load]
+    loads = [load for state in list(_modules.values()) for load in list(state.loads.values())]
     records = _tree_loads.get(model_hash, {}).values()
     loads += [it for it in records if it.round_number is None or it.round_number >= round_number]
-    return [load for load in loads if (load.bank_key, load.model_hash) == (bank_key, model_hash)]
+    return [it for it in loads if it.model_hash == model_hash and it.bank_key in (bank_key, None)]
+
+
+def list_other_task_adapters(load: Load) -> set[str]:
+    """Return the adapters that other tasks have loaded into the module of `load`."""
+    state = _modules.get(load.module_id) if load.get_module() is not None else None
+    loads = list(state.loads.values()) if state else []
+    others = (it for it in loads if is_other_task(it.bank_key, load.bank_key))
+    return {adapter for other in others for adapter in other.adapters}
 
 
 def check_patterns(skip: Sequence[str], names: Sequence[str]) -> None:
@@ -271,7 +229,7 @@ def check_patterns(skip: Sequence[str], names: Sequence[str]) -> None:
 
 
 def _record_later_load(load: Load, module: Any) -> None:
-    for earlier_load, other in _list_loaded_modules(load.model_hash).items():
+    for earlier_load, other in _list_loaded_modules(load.bank_key, load.model_hash).items():
         if other is module or not (load.has_skipped_names() or earlier_load.has_skipped_names()):
             continue
         identities = _identify_tensors(module), _identify_tensors(other)
@@ -290,19 +248,43 @@ def _identify_tensors(module: Any) -> set[Hashable]:
     return set(filter(None, map(identify_memory, read_source(module).tensors.values())))
 
 
-def _list_loaded_modules(model_hash: str) -> dict[Load, Any]:
-    return {
-        state.load: module
-        for state in list(_modules.values())
-        if state.load and state.load.model_hash == model_hash
-        if (module := state.reference()) is not None
+def _list_loaded_modules(bank_key: str | None, model_hash: str) -> dict[Load, Any]:
+    """Return the last load of this task and model into each adapter of each module."""
+    loads = [load for state in list(_modules.values()) for load in list(state.loads.values())]
+    last_loads = {
+        (load.module_id, load.adapters): load
+        for load in sorted(loads, key=lambda load: load.index)
+        if load.model_hash == model_hash and not is_other_task(load.bank_key, bank_key)
     }
+    return {it: module for it in last_loads.values() if (module := it.get_module()) is not None}
+
+
+def _list_private_names(
+    source: Source, matches: Mapping[str, str], loaded: Mapping[str, str], skip: Sequence[str]
+) -> list[str]:
+    """Return the names in `source` that are local or skipped.
+
+    That excepts an output layer that the model lacks, and whose weight is one of its tables.
+    """
+    tables = [name for name in loaded if source.kinds.get(name) == "table"]
+    return [
+        name
+        for name in source.tensors
+        if name not in loaded
+        and (name in matches or matches_pattern(name, skip))
+        and (
+            name in matches
+            or source.kinds.get(name) != "dense"
+            or not find_overlap(source, [name], tables)
+        )
+    ]
 
 
 def _record_tree_load(load: Load) -> None:
     loads = _tree_loads[load.model_hash] = _tree_loads.pop(load.model_hash, {})
-    skipped_names = frozenset(load.skipped_names | load.unloaded_names)
-    loads[load.bank_key, frozenset(load.local_names), skipped_names] = replace(load, tree=None)
+    skipped_names = load.skipped_names | load.unloaded_names
+    key = load.bank_key, frozenset(load.local_names), skipped_names, load.adapters
+    loads[key] = replace(load, tree=None)
     if len(_tree_loads) > _MAX_TREE_MODEL_COUNT:
         del _tree_loads[next(iter(_tree_loads))]
 

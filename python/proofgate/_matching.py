@@ -1,9 +1,10 @@
 """Pairs the tensors of a module with those of the model, and refuses a module that differs."""
 
+import logging
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
-from functools import cached_property
+from functools import cache, cached_property
 from typing import Any, Literal
 
 import numpy as np
@@ -21,6 +22,8 @@ from proofgate._tensors import decode_tensor, is_float, read_array
 from proofgate.errors import InvalidTensorError
 
 _SAVED_MODULE_PATTERN = re.compile(r"\.modules_to_save\.([^.]+\.)?")
+
+_logger = logging.getLogger("proofgate")
 
 
 class Matcher:
@@ -100,7 +103,7 @@ class Matcher:
         }
         if source.explicit_names:
             check_name_order(unskipped, source.explicit_names)
-        check_label_order(unskipped, source.labels, self.labels)
+        check_label_order(unskipped, source.labels, source.full_labels, self.labels)
         return matches
 
     def list_unmatched_names(
@@ -170,21 +173,6 @@ class Matcher:
                 " and leave it unchanged"
             )
 
-    def check_private_ties(
-        self, source: Source, matches: Mapping[str, str], skipped_tables: Iterable[str] = ()
-    ) -> None:
-        """Fail if a local tensor, or one of `skipped_tables`, is also a shared one of `matches`."""
-        own_names = [it for it, name in matches.items() if name in self.private_names]
-        own_names += skipped_tables
-        tensors = {name: source.tensors[name] for name in [*own_names, *matches]}
-        for local_name, first_name in find_ties(tensors).items():
-            if first_name in own_names and local_name not in own_names:
-                raise InvalidTensorError(
-                    f'the module ties tensor "{local_name}", which is shared with the other banks,'
-                    f' to "{first_name}", which is local or skipped; untie them in the module, or'
-                    " keep both at the bank"
-                )
-
     def check_ties(self, source: Source, matches: Mapping[str, str]) -> None:
         """Fail unless the tensors of `matches` can be loaded and trained as they share memory."""
         ties = find_ties({local_name: source.tensors[local_name] for local_name in matches})
@@ -195,6 +183,11 @@ class Matcher:
                     f'the module ties tensor "{local_name}" to "{first_name}", but the model has'
                     " different values for them; untie them in the module"
                 )
+        for local_name, first_name in ties.items():
+            sources = {self.get_tie_source(matches[it]) for it in (local_name, first_name)}
+            is_duplicate = not self.duplicates.keys().isdisjoint(sources)
+            if len(sources) > 1 and not is_duplicate and self.get_role(min(sources)) == "trained":
+                _warn_about_clones(*sorted(sources))
         first_names: dict[str, str] = {}
         for local_name, name in matches.items():
             is_trained = local_name in source.parameter_names and self.get_role(name) == "trained"
@@ -209,6 +202,17 @@ class Matcher:
                         f'the model ties tensor "{local_name}" to "{first_name}", but the module'
                         " would train them separately; tie them in the module"
                     )
+
+
+@cache
+def _warn_about_clones(first_name: str, name: str) -> None:
+    _logger.warning(
+        'the module ties tensor "%s" to "%s", but the model counts both in the norm of an update,'
+        ' which is therefore clipped earlier; ask the operator to declare the first "tied:%s"',
+        name,
+        first_name,
+        first_name,
+    )
 
 
 def list_tied_names(source: Source, matches: Mapping[str, str]) -> set[str]:

@@ -9,7 +9,12 @@ from typing import Any, Literal
 
 import numpy as np
 
-from proofgate._adapters import find_adapter_aliases, find_peft_model, label_scalings
+from proofgate._adapters import (
+    find_adapter_tensors,
+    find_peft_model,
+    label_scalings,
+    list_active_adapters,
+)
 from proofgate._extra_state import is_extra_state, list_extra_tensors
 from proofgate._keras import (
     classify_variables,
@@ -50,6 +55,8 @@ class Source:
     """The components of Keras names whose numbers do not depend on the process."""
     labels: dict[str, str] = field(default_factory=dict)
     """What tells a Keras variable from others of its shape, or the scaling of an adapter."""
+    full_labels: dict[str, str] = field(default_factory=dict)
+    """What tells a Keras variable from all others, whatever their shapes."""
     kinds: dict[str, Literal["table", "dense", "state"]] = field(default_factory=dict)
     """What decides whether the operator must declare a role, in place of the tensor's name."""
     quantized_names: set[str] = field(default_factory=set)
@@ -57,7 +64,12 @@ class Source:
     offloaded: dict[str, OffloadedTensor] = field(default_factory=dict)
     has_adapter: bool = False
     """Whether it is a PEFT model, whose frozen base can come from elsewhere than the adapter."""
+    adapter_names: dict[str, str] = field(default_factory=dict)
+    """The PEFT adapter of each tensor that has one."""
+    active_adapters: frozenset[str] = frozenset()
     adapter_aliases: dict[str, str | None] = field(default_factory=dict)
+    """The names of the active adapter's tensors if it is called "default", and None for those of
+    other adapters. It is empty if several adapters are active."""
     variables: dict[str, Any] = field(default_factory=dict)
     """The Keras variables, of which `tensors` has copies."""
 
@@ -189,7 +201,11 @@ def _read_torch_module(module: Any) -> Source:
     source.is_ordered = True
     source.offloaded = find_offloaded_tensors(module, source.tensors)
     source.has_adapter = find_peft_model(module) is not None
-    source.adapter_aliases = find_adapter_aliases(module, source.tensors)
+    source.active_adapters = active = list_active_adapters(module)
+    for name, (adapter, alias) in find_adapter_tensors(module, source.tensors).items():
+        source.adapter_names[name] = adapter
+        if len(active) == 1:
+            source.adapter_aliases[name] = alias if adapter in active else None
     source.labels = label_scalings(module, source.tensors)
     # The parameters of a module from `torch.jit.load` are plain tensors.
     parameter_names = {name for name, _ in module.named_parameters(remove_duplicate=False)}
@@ -253,6 +269,8 @@ def _read_keras_model(model: Any) -> Source:
     owners = *model._flatten_layers(), *model.weights
     source.explicit_names = {owner.name for owner in owners if has_explicit_name(owner)}
     source.labels = {names[key]: label for key, label in label_variables(model) if key in names}
+    full_labels = label_variables(model, is_full=True)
+    source.full_labels = {names[key]: label for key, label in full_labels if key in names}
     source.kinds = {names[id(it)]: "table" for it in list_tables(model)}
     state, moments = find_wrapped_state(model)
     source.kinds |= {names[id(it)]: "state" for it in state if id(it) in names}

@@ -1,16 +1,22 @@
 """Selects from a bank's weights what it has trained, under the names of the model."""
 
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Any
 
+from proofgate._adapter_loads import check_adapters_loaded, identify_adapters, select_adapter_loads
 from proofgate._constants import check_constants
-from proofgate._loading import Load, find_module_loads
+from proofgate._keras import is_keras_model
+from proofgate._load import Load
+from proofgate._loading import find_module_loads, list_bank_loads
 from proofgate._matching import Matcher, is_counter, list_tied_names
 from proofgate._names import format_names, match_names
-from proofgate._precision import restore_training_dtypes
-from proofgate._provenance import check_loaded_tensors
-from proofgate._sources import Source, list_positions, read_source
+from proofgate._outgoing import select_shared_tensors
+from proofgate._precision import remove_start_rounding, restore_training_dtypes
+from proofgate._provenance import check_assignments
+from proofgate._roles import check_not_local_elsewhere
+from proofgate._sources import Source, is_torch_module, list_positions, read_source
 from proofgate._storage import is_meta_tensor
 from proofgate._tensors import EncodedTensor, Weights, encode_tensors
 from proofgate.errors import InvalidTensorError
@@ -18,71 +24,56 @@ from proofgate.errors import InvalidTensorError
 _logger = logging.getLogger("proofgate")
 
 
+@dataclass(frozen=True)
+class _Resolution:
+    """What the submitted weights are."""
+
+    source: Source
+    loads: Sequence[Load]
+    """The loads that have preceded their training."""
+    is_linked: bool
+    """Whether identity or memory shows that, and not only the names."""
+    matches: dict[str, str]
+    skipped_names: set[str]
+
+
 def encode_trained(
     matcher: Matcher,
+    bank_key: str | None,
     own_loads: Sequence[Load],
-    bank_loads: Sequence[Load],
+    read_saved_loads: Callable[[], Sequence[Load]],
     weights: Weights,
     dtype_name: str | None,
 ) -> list[EncodedTensor]:
     """Encode `weights` for a submission.
 
-    `own_loads` were made through the round's `Model`, and `bank_loads` through any with its hash.
+    `own_loads` were made through the round's `Model`, and the saved loads by other processes.
     """
-    source = read_source(weights, matcher.names)
-    model_hash = matcher.native.compute_hash()
-    module_loads = [load for load in own_loads if load.tree is weights]
-    module_loads = module_loads or find_module_loads(weights, source, model_hash)
-    loads = module_loads or _select_loads(own_loads, source)
-    if conversion := next(filter(None, (load.conversion for load in loads)), None):
-        source = conversion.convert_source(source)
-    matches = _find_matches(matcher, loads, source)
-    skipped_names = {name for load in loads for name in load.skipped_names}
-    submitted_names = set(matches.values())
-    if module_loads:
-        skipped_names |= _list_unloaded_names(loads)
-        last_index = max(load.index for load in loads)
-        others = [it for load in loads for it in load.later_loads if it.index > last_index]
-        unclear_names = _list_unloaded_names(others)
-        _check_skipped_names(matcher, others, skipped_names & submitted_names, True)
-    else:
-        # Nothing links the weights to a submodule, or to a load under other names or through
-        # another `Model`. A recorded load into a dict is a copy with the same `index`.
-        indices = {load.index for load in loads}
-        others = [it for it in bank_loads if it.is_trainable and it.index not in indices]
-        unclear_names = _list_unloaded_names(loads) | _list_unloaded_names([*loads, *others])
-    unclear_names.update(*(load.skipped_names for load in others))
-    _check_skipped_names(matcher, [], (unclear_names & submitted_names) - skipped_names, False)
-    # What was skipped for a frozen reference says nothing about the weights of another module.
-    is_trained_module_known = bool(module_loads) or all(load.is_trainable for load in loads)
-    _check_skipped_names(matcher, loads, skipped_names & submitted_names, is_trained_module_known)
-    # A frozen or skipped tensor can be shared with a module that has received another model.
-    own_names = (local_name for local_name, name in matches.items() if name not in skipped_names)
-    trained_names = (it for it in own_names if matcher.get_role(matches[it]) == "trained")
-    check_loaded_tensors(source, trained_names, model_hash)
-    unskipped = {it: name for it, name in matches.items() if name not in skipped_names}
-    matcher.check_private_ties(source, unskipped)
-    absent_names = {name for load in loads for name in load.absent_names}
-    ignored_names = {
-        name
-        for load in loads
+    resolution = _resolve_weights(matcher, bank_key, own_loads, read_saved_loads, weights)
+    source, loads = resolution.source, resolution.loads
+    matches, skipped_names = resolution.matches, resolution.skipped_names
+    _check_provenance(matcher, bank_key, resolution)
+    ignored_names, own_names = source.quantized_names | list_tied_names(source, matches), set()
+    ignored_names |= {name for name, alias in source.adapter_aliases.items() if alias is None}
+    for load in loads:
         # The weights can be those of a wrapper of the loaded module, or the other way round.
-        for name, loaded_name in match_names(
-            source.tensors, dict.fromkeys(load.local_names)
-        ).items()
-        if loaded_name in load.module_only_names
-    }
-    ignored_names |= source.quantized_names | list_tied_names(source, matches)
-    tensors = {}
+        names = match_names(source.tensors, dict.fromkeys(load.local_names))
+        ignored_names |= {it for it, name in names.items() if name in load.module_only_names}
+        own_names |= {it for it, name in names.items() if name in load.private_names}
+    are_ties_known = is_torch_module(weights) or is_keras_model(weights)
+    are_ties_known |= any(not load.is_tree for load in loads)
+    tensors = select_shared_tensors(
+        matcher, source, matches, skipped_names, sorted(own_names), are_ties_known
+    )
+    absent_names = {name for load in loads for name in load.absent_names}
     for local_name, value in source.tensors.items():
         if (name := matches.get(local_name)) is None:
             if not (local_name in ignored_names or is_counter(local_name)):
                 tensors[local_name] = value
-            continue
-        has_values = not (is_meta_tensor(value) or local_name in source.quantized_names)
-        is_own = name in skipped_names or name in matcher.private_names
-        if not is_own and (has_values or name not in absent_names):
-            tensors[name] = value
+        elif name in absent_names and (
+            is_meta_tensor(value) or local_name in source.quantized_names
+        ):
+            tensors.pop(name, None)
     submitted_sources = set(map(matcher.get_tie_source, tensors))
     for name in sorted(skipped_names | absent_names):
         is_submitted = matcher.get_tie_source(name) in submitted_sources
@@ -99,19 +90,101 @@ def encode_trained(
     constant_names = {matches[name] for name in source.constant_names & matches.keys()}
     constant_names.update(*(load.constant_names for load in loads))
     if not loads and list(source.tensors) == list_positions(len(source.tensors)):
-        constant_names = submitted_names  # Bare arrays do not show which of them are state.
+        constant_names = set(matches.values())  # Bare arrays do not show which of them are state.
     check_constants(matcher, source, matches, constant_names - skipped_names)
     # An unknown name may be tied to a frozen tensor, which only their values can show.
     if tensors.keys() <= matcher.names.keys():
         tensors = {
             name: value for name, value in tensors.items() if not _is_ignored(matcher, name, value)
         }
-    return restore_training_dtypes(
+    loaded_dtypes = _find_loaded_dtypes(loads)
+    encoded = restore_training_dtypes(
         encode_tensors(tensors),
         lambda name: matcher.copy_array(name) if name in matcher.names else None,
-        loads[0].narrow_dtypes if len(loads) == 1 else {},
+        loaded_dtypes,
         dtype_name,
     )
+    trained_names = {name for name in matcher.names if matcher.get_role(name) == "trained"}
+    return remove_start_rounding(
+        encoded,
+        lambda name: matcher.copy_array(name) if name in trained_names else None,
+        loaded_dtypes,
+        resolution.is_linked and not any(load.is_tree for load in loads),
+    )
+
+
+def _resolve_weights(
+    matcher: Matcher,
+    bank_key: str | None,
+    own_loads: Sequence[Load],
+    read_saved_loads: Callable[[], Sequence[Load]],
+    weights: Weights,
+) -> _Resolution:
+    """Find the loads and the names of `weights`. Fail if they have two interpretations."""
+    source = read_source(weights, matcher.names)
+    model_hash = matcher.native.compute_hash()
+    module_loads = [load for load in own_loads if load.tree is weights]
+    module_loads = module_loads or find_module_loads(weights, source, bank_key, model_hash)
+    saved_loads = [] if module_loads else read_saved_loads()
+    all_loads = module_loads or _select_loads(own_loads or saved_loads, source)
+    adapter_names = identify_adapters(all_loads, source)
+    loads = select_adapter_loads(matcher, all_loads, source, adapter_names)
+    if conversion := next(filter(None, (load.conversion for load in loads)), None):
+        source = conversion.convert_source(source)
+    matches = _find_matches(matcher, loads, source)
+    skipped_names = {name for load in loads for name in load.skipped_names}
+    submitted_names = set(matches.values())
+    if module_loads:
+        skipped_names |= _list_unloaded_names(loads)
+        last_index = max(load.index for load in loads)
+        others = [it for load in loads for it in load.later_loads if it.index > last_index]
+        unclear_names = _list_unloaded_names(others)
+        _check_skipped_names(matcher, others, skipped_names & submitted_names, True)
+    else:
+        # Nothing links the weights to a submodule, or to a load under other names or through
+        # another `Model`. A recorded load into a dict is a copy with the same `index`.
+        indices = {load.index for load in all_loads}
+        round_number = max((load.round_number or 0 for load in own_loads), default=0)
+        others = [
+            load
+            for load in [*list_bank_loads(bank_key, model_hash, round_number), *saved_loads]
+            if load.is_trainable and load.index not in indices
+            if load not in saved_loads or (load.round_number or round_number) >= round_number
+        ]
+        unclear_names = _list_unloaded_names(loads) | _list_unloaded_names([*loads, *others])
+    unclear_names.update(*(load.skipped_names for load in others))
+    _check_skipped_names(matcher, [], (unclear_names & submitted_names) - skipped_names, False)
+    # What was skipped for a frozen reference says nothing about the weights of another module.
+    is_trained_module_known = bool(module_loads) or all(load.is_trainable for load in loads)
+    _check_skipped_names(matcher, loads, skipped_names & submitted_names, is_trained_module_known)
+    sent_names = (it for it, name in matches.items() if name not in skipped_names)
+    check_adapters_loaded(loads, adapter_names, sent_names)
+    return _Resolution(source, loads, bool(module_loads), matches, skipped_names)
+
+
+def _check_provenance(matcher: Matcher, bank_key: str | None, resolution: _Resolution) -> None:
+    """Fail if a later load has changed the weights, or the frozen layers that they omit."""
+    withheld_names = resolution.skipped_names | matcher.private_names
+    shared = {it: name for it, name in resolution.matches.items() if name not in withheld_names}
+    check_assignments(matcher, bank_key, resolution.source, shared.items())
+    check_not_local_elsewhere(bank_key, resolution.source, shared)
+    omitted_names = matcher.names.keys() - resolution.matches.values() - withheld_names
+    for load in resolution.loads if resolution.is_linked and omitted_names else ():
+        if (module := load.get_module()) is not None:
+            source = read_source(module)
+            pairs = load.matches.items()
+            omitted = [it for it in pairs if it[1] in omitted_names and it[0] in source.tensors]
+            check_assignments(matcher, bank_key, source, omitted)
+
+
+def _find_loaded_dtypes(loads: Sequence[Load]) -> Mapping[str, str]:
+    """Return the 16-bit dtype of each name on which all loads of that name agree."""
+    dtypes = {name: it for load in loads for name, it in load.narrow_dtypes.items()}
+    for load in loads:
+        for name in load.matches.values():
+            if dtypes.get(name) != load.narrow_dtypes.get(name):
+                dtypes.pop(name, None)
+    return dtypes
 
 
 def _select_loads(own_loads: Sequence[Load], source: Source) -> list[Load]:

@@ -12,9 +12,12 @@ from os import PathLike
 from pathlib import Path
 from typing import Any
 
+from numpy.typing import NDArray
+
 from proofgate import _native
 from proofgate._kept import Origin
-from proofgate._tensors import EncodedTensor, Weights
+from proofgate._names import format_names
+from proofgate._tensors import EncodedTensor, Weights, decode_tensor
 from proofgate.errors import AlreadySubmittedError, InvalidTensorError, TaskFinishedError
 from proofgate.model import Model
 from proofgate.queries import Query
@@ -69,6 +72,29 @@ def _convert_metrics(metrics: Mapping[str, float]) -> dict[str, float]:
     return values
 
 
+def _create_model(native: _native.Model, origin: Origin) -> Model:
+    return Model(native, origin, origin.bank.get_directory())
+
+
+def _report_partial_statistics(
+    round_number: int, variances: Mapping[str, NDArray[Any]], participant_count: int, model: Model
+) -> None:
+    """No variance is negative, so their mean is at least this bank's share of its own."""
+    if names := [
+        name
+        for name, own in sorted(variances.items() if participant_count else ())
+        # The factor and the offset cover the rounding of the published values.
+        if (own.astype("f8") / participant_count > 2 * model._matcher.copy_array(name) + 1e-3).any()
+    ]:
+        _logger.warning(
+            "round %d has published less than half of this bank's equal share of the variances %s,"
+            " so they counted only in part; check the units of your features, or pass"
+            " keep_statistics=True to keep your own",
+            round_number,
+            format_names(names),
+        )
+
+
 def _is_one_of_several_ranks() -> bool:
     module = sys.modules.get("torch.distributed.distributed_c10d")
     return module is not None and module.is_initialized() and module.get_world_size() > 1
@@ -107,8 +133,9 @@ class Round:
     def __init__(self, native: _native.Round, bank: _native.Bank) -> None:
         self._native, self._bank = native, bank
         self._end: RoundEnd | None = None
+        self._variances: dict[str, NDArray[Any]] = {}
         self.number = native.get_number()
-        self.model = Model(native.get_model(), Origin(bank, self.number - 1, native))
+        self.model = _create_model(native.get_model(), Origin(bank, self.number - 1, native))
         self.l2_bound, self.coordinate_bound = native.get_bounds()
         self.metric_ranges = native.get_metric_ranges()
 
@@ -193,7 +220,14 @@ class Round:
         receipt = Receipt(self.number, digest, Path(path), clipping and Clipping(*clipping))
         if conflict is not None:
             raise AlreadySubmittedError(conflict, receipt)
+        names = set(self.model._native.list_spread_names())
+        self._variances = {it[0]: decode_tensor(*it) for it in tensors or () if it[0] in names}
         return receipt
+
+    def _take_variances(self) -> dict[str, NDArray[Any]]:
+        """Return the running variances that have a receipt, only once."""
+        variances, self._variances = self._variances, {}
+        return variances
 
     def report_metrics(self, metrics: Mapping[str, float]) -> Receipt:
         """Submit `metrics` without training. The bank counts as a zero in the mean update."""
@@ -203,7 +237,11 @@ class Round:
         """Wait until the round is published or aborted."""
         if self._end is None:
             model, participant_count, abort_reason, report = self._native.await_end()
-            next_model = Model(model, Origin(self._bank, self.number, is_joined_round_end=True))
+            next_model = _create_model(
+                model, Origin(self._bank, self.number, is_joined_round_end=True)
+            )
+            variances = self._take_variances()
+            _report_partial_statistics(self.number, variances, participant_count, next_model)
             self._end = RoundEnd(next_model, participant_count, abort_reason, _parse_report(report))
         return self._end
 
@@ -242,13 +280,20 @@ class Bank:
         Awaits the end of each, and logs an abort. A bank that has fallen behind continues with the
         open round.
         """
+        number, variances, participant_count = 0, dict[str, Any](), 0
         for _ in itertools.count() if round_count is None else range(round_count):
             try:
                 training_round = self.await_next_round(task=task)
             except TaskFinishedError:
                 return
+            if training_round.number == number + 1:
+                _report_partial_statistics(
+                    number, variances, participant_count, training_round.model
+                )
             yield training_round
-            if (reason := training_round._native.await_abort_reason()) is not None:
+            participant_count, reason = training_round._native.await_result()
+            number, variances = training_round.number, training_round._take_variances()
+            if reason is not None:
                 _logger.warning("round %d was aborted: %s", training_round.number, reason)
 
     def await_query(self, *, task: str = "queries", after: int = 0) -> Query:
@@ -282,4 +327,4 @@ class Bank:
         """Download the model after `round_number`; by default the latest. 0 is the initial one."""
         native = self._select_task(task)
         model, ended_round = native.fetch_model(round_number)
-        return Model(model, Origin(native, ended_round))
+        return _create_model(model, Origin(native, ended_round))

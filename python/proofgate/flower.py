@@ -40,8 +40,9 @@ from proofgate._flower_mods import adapt_mods
 from proofgate._kept import LoadHistory
 from proofgate._loading import check_patterns
 from proofgate._names import format_names, list_patterns, matches_pattern
+from proofgate._outgoing import select_shared_tensors
 from proofgate._precision import find_training_dtypes, parse_dtype, round_array
-from proofgate._sources import list_positions
+from proofgate._sources import Source, list_positions, read_source
 from proofgate.bank import Bank
 from proofgate.errors import InvalidTensorError, ProofgateError
 from proofgate.model import Model
@@ -98,6 +99,7 @@ def run_client(
     options = {} if training_dtype is None else {"training_dtype": training_dtype}
     history = LoadHistory()
     evaluated_names: set[str] = set()
+    renamed_names: set[str] = set()  # Those whose name in a reply has matched `skip`.
     receipts = []
     for training_round in bank.iterate_rounds(round_count, task=task):
         model, number = training_round.model, training_round.number
@@ -107,7 +109,9 @@ def run_client(
         kept_names = history.select_kept_names(model._native, model._origin, keep_statistics)
         history.record_load(model._native, model._origin, model)
         check_patterns(skip, list(model))
-        own_names = model._matcher.private_names | {it for it in model if matches_pattern(it, skip)}
+        skipped_names = {it for it in model if matches_pattern(it, skip) or it in renamed_names}
+        _check_skipped_ties(model, skipped_names)
+        own_names = model._matcher.private_names | skipped_names
         kept_arrays = {
             name: array
             for name, array in kept_arrays.items()
@@ -117,7 +121,11 @@ def run_client(
         arrays = {name: arrays[name] for name in order or model}
         exchange = _Exchange(app, context, number, arrays, order)
         if new_names := own_names - kept_arrays.keys():
-            own_arrays = exchange.fetch_own_arrays()
+            try:
+                own_arrays = exchange.fetch_own_arrays()
+            except _NoResultError as error:
+                _log_failure(f"round {number} is skipped", error)
+                continue
             arrays |= {name: own_arrays[name] for name in new_names & own_arrays.keys()}
         evaluation: _Metrics | None = {}
         if training_round.metric_ranges:
@@ -130,7 +138,9 @@ def run_client(
         arrays_before_noise.clear()
         try:
             with record_keras_calls(model) as keras_calls:
-                trained, metrics = exchange.train({**settings, **(train_config or {})})
+                reply, metrics = exchange.train({**settings, **(train_config or {})})
+            matches = model._matcher.match_source(read_source(reply))
+            trained = {matches.get(name, name): array for name, array in reply.items()}
             _check_divergence(model, trained)
         except _NoResultError as error:
             _log_failure(f"round {number} is skipped", error)
@@ -143,12 +153,25 @@ def run_client(
         if len(arrays_before_noise) == len(trained):
             exact = dict(zip(trained, (it.numpy() for it in arrays_before_noise), strict=True))
         check_client_layers(model, order, keras_calls, list(exact.values()))
-        _check_frozen_arrays(model, exact, [*skip, *reset])
-        own_names |= _list_names(model, "local")
+        renamed_names |= {name for it, name in matches.items() if matches_pattern(it, skip)}
+        skipped_names |= renamed_names & model.keys()
+        _check_skipped_ties(model, skipped_names)
+        reset_names = {name for it, name in matches.items() if matches_pattern(it, reset)}
+        _check_frozen_arrays(model, exact, [*reset, *reset_names, *skipped_names])
+        unknown_names = [name for name in exact if name not in model]
+        extra_names = [name for name in unknown_names if matches_pattern(name, skip)]
+        known = {name: name for name in matches.values()}
+        shared = select_shared_tensors(
+            model._matcher, Source(exact), known, skipped_names, extra_names, False
+        )
+        own_names |= skipped_names | _list_names(model, "local")
         statistics = _list_names(model, "statistic") if keep_statistics else set()
         kept_arrays = {name: trained[name] for name in statistics & trained.keys()}
         kept_arrays |= {name: exact[name] for name in own_names & exact.keys()}
-        for name in (own_names | _list_names(model, "frozen")) & trained.keys():
+        # A reply that omits one of the client's own arrays has not changed it.
+        kept_arrays = {name: arrays[name] for name in own_names} | kept_arrays
+        trained = {it: trained[it] for it in [*shared, *unknown_names] if it not in extra_names}
+        for name in own_names | (_list_names(model, "frozen") & trained.keys()):
             if name in own_names or trained[name].shape == model[name].shape:
                 trained[name] = model[name]
         # A score on the training rows must not stand in for a missing one on held-out rows.
@@ -183,6 +206,19 @@ def _check_divergence(model: Model, trained: _Arrays) -> None:
 
 def _list_names(model: Model, role: str) -> set[str]:
     return {name for name in model if model.get_role(name) == role}
+
+
+def _check_skipped_ties(model: Model, skipped_names: set[str]) -> None:
+    """The arrays of a reply have no common memory, and noise can hide that they are equal."""
+    sources = {model._matcher.get_tie_source(name): name for name in sorted(skipped_names)}
+    for name in model:
+        if name not in skipped_names and (
+            other := sources.get(model._matcher.get_tie_source(name))
+        ):
+            raise InvalidTensorError(
+                f'the model ties tensor "{name}", which is shared with the other banks, to'
+                f' "{other}", which is skipped; pass both as skip, or neither'
+            )
 
 
 def _check_frozen_arrays(model: Model, arrays: _Arrays, patterns: Sequence[str]) -> None:
@@ -302,12 +338,7 @@ class _Exchange:
         if not self._has_client_function():
             return {}
         content = recorddict_compat.getparametersins_to_recorddict(GetParametersIns({}))
-        try:
-            reply = self._send(MessageTypeLegacy.GET_PARAMETERS, content)
-        except _NoResultError as error:
-            raise ProofgateError(
-                f"the Flower client {error} in get_parameters, so its local arrays are unknown"
-            ) from error
+        reply = self._send(MessageTypeLegacy.GET_PARAMETERS, content)
         result = recorddict_compat.recorddict_to_getparametersres(reply, keep_input=False)
         if not (values := parameters_to_ndarrays(result.parameters)):
             return {}

@@ -1,6 +1,7 @@
 """Models as named NumPy arrays."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Hashable, Iterator, Mapping, Sequence
+from functools import partial
 from os import PathLike
 from pathlib import Path
 from typing import Any, BinaryIO, Literal
@@ -9,14 +10,22 @@ from numpy.typing import NDArray
 
 from proofgate import _native
 from proofgate._kept import Origin
-from proofgate._keras_labels import check_labels_known
+from proofgate._keras import is_keras_model
+from proofgate._keras_labels import check_branches_known, check_labels_known, select_full_labels
 from proofgate._lists import check_float8_scales, find_variances
-from proofgate._loading import Load, list_bank_loads, load_model
+from proofgate._load import Load, read_saved_loads, save_load
+from proofgate._loading import load_model
 from proofgate._matching import Matcher
 from proofgate._names import list_patterns, matches_pattern
 from proofgate._precision import parse_dtype
-from proofgate._provenance import check_base_hash, check_model_was_read, record_owner, record_read
-from proofgate._sources import find_ties, is_module_state, list_positions, read_source
+from proofgate._provenance import (
+    check_base_hash,
+    check_model_was_read,
+    record_assignments,
+    record_read,
+)
+from proofgate._roles import check_written_roles, record_local_roles, record_samples
+from proofgate._sources import Source, find_ties, is_module_state, list_positions, read_source
 from proofgate._submitting import encode_trained
 from proofgate._tensors import (
     EncodedTensor,
@@ -35,18 +44,25 @@ class Model(Mapping[str, NDArray[Any]]):
     `load_into` always refer to the verified model.
     """
 
-    def __init__(self, native: _native.Model, origin: Origin | None = None) -> None:
+    def __init__(
+        self, native: _native.Model, origin: Origin | None = None, directory: str | None = None
+    ) -> None:
         self._native, self._origin, self._matcher = native, origin, Matcher(native)
         self._bank_key = origin.bank.get_key() if origin else None
-        self._loads: dict[int, Load] = {}
+        self._directory, self._is_read_saved = directory, False
+        self._loads: dict[Hashable, Load] = {}
         self._arrays: dict[str, NDArray[Any]] = {}
 
     def __getitem__(self, name: str) -> NDArray[Any]:
         if name not in self:
             raise KeyError(name)
         if name not in self._arrays:
-            record_read(self._bank_key, self.hash)
-            record_owner(self._arrays.setdefault(name, self._matcher.copy_array(name)), self.hash)
+            # Outside of its round, a read of arrays is no sign of training.
+            self._record_read(is_saved=bool(self._origin and self._origin.training_round))
+            arrays = {name: self._arrays.setdefault(name, self._matcher.copy_array(name))}
+            record_assignments(self._matcher, self._bank_key, Source(arrays), {name: name}, arrays)
+            if name in self._matcher.private_names:
+                record_local_roles(self._bank_key, Source(arrays), [name], [])
         return self._arrays[name]
 
     def __contains__(self, name: object) -> bool:
@@ -108,18 +124,25 @@ class Model(Mapping[str, NDArray[Any]]):
 
         `is_new_base` says whether the base of a PEFT module is another than at the last call, also
         of an earlier process. It is needed only if both the parameters and the running statistics
-        of that base have changed.
+        of that base have changed, or if its statistics differ from those in another task.
 
         If the module is sharded, as by FSDP2, every rank must make this call, and `submit` too.
         """
         load = load_model(
-            self._matcher, self._origin, module, keep_statistics, list_patterns(skip), is_new_base
+            self._matcher,
+            self._origin,
+            self._directory,
+            module,
+            keep_statistics,
+            list_patterns(skip),
+            is_new_base,
         )
-        record_read(self._bank_key, self.hash)
+        save_load(self._native, self._directory, load)
+        self._record_read(is_saved=False)
         for key, earlier in list(self._loads.items()):
             if earlier.is_tree_unreferenced() and load.repeats_load(earlier):
                 self._loads.pop(key, None)
-        self._loads[load.module_id] = load
+        self._loads[load.module_id, load.adapters] = load
 
     def save(self, path: str | PathLike[str] | BinaryIO) -> None:
         """Write the model as a safetensors file, whose SHA-256 hash is `hash`.
@@ -128,7 +151,7 @@ class Model(Mapping[str, NDArray[Any]]):
         If this process has it open for writing and it is not empty, that raises `OSError`: pass the
         file object instead, which is written at its position.
         """
-        record_read(self._bank_key, self.hash)
+        self._record_read(is_saved=True)
         if not isinstance(path, str | PathLike):
             path.write(self._native.to_bytes())
             path.flush()
@@ -137,19 +160,32 @@ class Model(Mapping[str, NDArray[Any]]):
         else:
             self._native.write_file(path)
 
+    def _record_read(self, *, is_saved: bool) -> None:
+        record_read(self._bank_key, self.hash)
+        record_samples(self._matcher)
+        if is_saved and not self._is_read_saved:
+            self._is_read_saved = True
+            save_load(self._native, self._directory, None)
+
     def _encode_trained(self, weights: Weights, training_dtype: Any = None) -> list[EncodedTensor]:
         """Encode `weights` under the names of the model."""
         dtype_name = parse_dtype(training_dtype)
-        if weights is self:
-            return encode_trained(self._matcher, [], [], weights, dtype_name)
+        read_loads = partial(read_saved_loads, self._native, self._directory)
         if isinstance(weights, Model):
             check_base_hash(weights.hash, self.hash)
-        # A module can have the initial model from the operator, and arrays can be computed anew.
-        is_initial = self._origin is None or self._origin.ended_round == 0
-        check_model_was_read(self._bank_key, self.hash, is_initial, is_module_state(weights))
-        own_loads = list(self._loads.values())
-        bank_loads = list_bank_loads(self._bank_key, self.hash, own_loads)
-        return encode_trained(self._matcher, own_loads, bank_loads, weights, dtype_name)
+        else:
+            is_module = is_module_state(weights)
+            check_model_was_read(
+                self._bank_key, self.hash, is_module, lambda: read_loads() is not None
+            )
+        return encode_trained(
+            self._matcher,
+            self._bank_key,
+            list(self._loads.values()),
+            lambda: read_loads() or [],
+            weights,
+            dtype_name,
+        )
 
 
 def write_initial_model(
@@ -170,11 +206,40 @@ def write_initial_model(
     `roles` maps patterns to "shared", "frozen", "local", "statistic", "variance", "variance:MEAN",
     "input", "scaling:FACTOR" or "tied:SOURCE", which docs/model-files.md defines. A tensor that
     needs one raises `InvalidTensorError`: above all an embedding table, which must be "local" if it
-    has a row per customer or card.
+    has a row per customer or card. A `Model` keeps its roles, unless these declare others.
     """
     patterns, roles = list_patterns(exclude), roles or {}
     source = read_source(weights)
+    if isinstance(weights, Model):
+        tensors = [_encode_own_tensor(weights, name) for name in weights]
+        model = Model(weights._native.rewrite(tensors, patterns, list(roles.items())))
+    else:
+        if is_keras_model(weights):
+            check_branches_known(weights)
+        model = Model(_import_source(source, patterns, roles))
+    check_written_roles(model._matcher, source, [*patterns, *roles])
+    model.save(path)
+    return model
+
+
+def _encode_own_tensor(model: Model, name: str) -> EncodedTensor:
+    """Encode the array `name`. If it is unchanged, it keeps a dtype that NumPy lacks."""
+    _, dtype_name, shape, data = model._native.copy_tensor(name)
+    if decode_tensor(name, dtype_name, shape, data).tobytes() == model[name].tobytes():
+        return name, dtype_name, tuple(shape), bytes(data)
+    return encode_initial_tensors({name: model[name]})[0]
+
+
+def _import_source(source: Source, patterns: list[str], roles: Mapping[str, str]) -> _native.Model:
     check_labels_known(source.labels)
+    local_patterns = [pattern for pattern, role in roles.items() if role == "local"]
+    table_names = {name for name, kind in source.kinds.items() if kind == "table"}
+    full_labels = select_full_labels(
+        source.labels,
+        source.full_labels,
+        table_names,
+        lambda it: matches_pattern(it, local_patterns),
+    )
     names = [name for name in source.tensors if name not in source.quantized_names]
     source.tensors = {name: source.read_value(name) for name in names}
     tensors = encode_initial_tensors(source.tensors)
@@ -189,12 +254,12 @@ def write_initial_model(
         check_float8_scales(arrays, is_declared)
         indices = find_variances(arrays, is_declared)
         statistics = [(str(index - 1), str(index)) for index in indices if str(index) not in ties]
-    native = _native.Model(
+    return _native.Model(
         tensors,
         excluded_patterns=patterns,
         roles=list(roles.items()),
         kinds={name: str(kind) for name, kind in source.kinds.items()},
-        labels=source.labels,
+        labels=source.labels | full_labels,
         excluded_names=source.frozen_names,
         parameter_names=source.parameter_names,
         buffer_names=source.buffer_names,
@@ -202,6 +267,3 @@ def write_initial_model(
         tied=ties,
         is_ordered=source.is_ordered,
     )
-    model = Model(native)
-    model.save(path)
-    return model

@@ -21,8 +21,8 @@ class PromotedModel:
     promoted_at: datetime
     approvers: list[str]
 
-    def __init__(self, native: _native.PromotedModel) -> None:
-        self._native, self.model = native, Model(native.get_model())
+    def __init__(self, native: _native.PromotedModel, directory: str | None = None) -> None:
+        self._native, self.model = native, Model(native.get_model(), None, directory)
         self.tag, self.number, self.round_number, seconds, self.approvers = native.get_record()
         self.promoted_at = datetime.fromtimestamp(seconds, UTC)
 
@@ -57,11 +57,11 @@ class Reader:
 
     def fetch_model(self, tag: str) -> PromotedModel:
         """Download the model that was last promoted to `tag`, or raise `ProofgateError`."""
-        return PromotedModel(self._native.fetch_model(tag))
+        return PromotedModel(self._native.fetch_model(tag), self._native.get_directory())
 
     def await_model(self, tag: str, after: int = 0) -> PromotedModel:
         """Wait for a promotion to `tag` whose `number` exceeds `after`, through any outage."""
-        return PromotedModel(self._native.await_model(tag, after))
+        return PromotedModel(self._native.await_model(tag, after), self._native.get_directory())
 
     def iterate_models(self, tag: str, after: int = 0) -> Iterator[PromotedModel]:
         """Yield the model of `await_model`, and then the latest one after each promotion."""

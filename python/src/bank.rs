@@ -207,12 +207,13 @@ impl Round {
         ))
     }
 
-    /// Waits for the end of the round without obtaining its model, which may have expired.
-    fn await_abort_reason(&self, py: Python<'_>) -> PyResult<Option<String>> {
+    /// Waits for the end of the round without obtaining its model, which may have expired. Returns the
+    /// participant count and the abort reason.
+    fn await_result(&self, py: Python<'_>) -> PyResult<(u32, Option<String>)> {
         let certificate = run_call(py, self.bank.await_round_result(&self.round))?;
         Ok(match &certificate.statement.result {
-            RoundResult::Published(_) => None,
-            RoundResult::Aborted(reason) => Some(reason.to_string()),
+            RoundResult::Published(publication) => (publication.participant_count, None),
+            RoundResult::Aborted(reason) => (0, Some(reason.to_string())),
         })
     }
 

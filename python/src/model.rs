@@ -7,10 +7,11 @@ use std::{
     sync::Arc,
 };
 
-use proofgate_client::write_output_file;
+use proofgate_client::{LoadRecords, write_output_file};
 use proofgate_core::Digest;
 use proofgate_model::{
-    ImportOptions, Normalization, Spread, TensorRole, TensorView, with_default_float_environment,
+    Declaration, ImportOptions, Normalization, Spread, TensorRole, TensorView,
+    with_default_float_environment,
 };
 use pyo3::{prelude::*, pybacked::PyBackedBytes, types::PyByteArray};
 use serde::de::{DeserializeOwned, value::StrDeserializer};
@@ -23,6 +24,12 @@ pub type Tensor<Data> = (String, String, Vec<usize>, Data);
 fn parse_variant<T: DeserializeOwned>(name: &str, text: &str) -> PyResult<T> {
     T::deserialize(StrDeserializer::<serde::de::value::Error>::new(text))
         .map_err(|error| InvalidTensorError::new_err(format!("tensor {name:?}: {error}")))
+}
+
+fn parse_roles(roles: Vec<(String, String)>) -> PyResult<Vec<(String, Declaration)>> {
+    (roles.into_iter())
+        .map(|(pattern, role)| Ok((pattern, role.parse().map_err(convert_error)?)))
+        .collect()
 }
 
 pub fn view_tensors(tensors: &[Tensor<PyBackedBytes>]) -> PyResult<Vec<TensorView<'_>>> {
@@ -62,13 +69,11 @@ impl Model {
                 mean: Some(mean),
                 spread: Some(Spread::Variance(variance)),
             });
-        let roles = (roles.into_iter())
-            .map(|(pattern, role)| Ok((pattern, role.parse().map_err(convert_error)?)));
         let kinds =
             (kinds.iter()).map(|(name, kind)| Ok((name.clone(), parse_variant(name, kind)?)));
         let options = ImportOptions {
             excluded_patterns,
-            roles: roles.collect::<PyResult<_>>()?,
+            roles: parse_roles(roles)?,
             kinds: kinds.collect::<PyResult<_>>()?,
             labels,
             excluded_names,
@@ -84,6 +89,56 @@ impl Model {
             })
         });
         Ok(Self(Arc::new(model.map_err(convert_error)?)))
+    }
+
+    /// Returns a model with the values of `tensors`, and this one's roles besides the declared ones.
+    fn rewrite(
+        &self,
+        py: Python<'_>,
+        tensors: Vec<Tensor<PyBackedBytes>>,
+        excluded_patterns: Vec<String>,
+        roles: Vec<(String, String)>,
+    ) -> PyResult<Self> {
+        let views = view_tensors(&tensors)?;
+        let options = ImportOptions {
+            excluded_patterns,
+            roles: parse_roles(roles)?,
+            ..ImportOptions::default()
+        };
+        let model =
+            py.detach(|| with_default_float_environment(|| self.0.rewrite(views, &options)));
+        Ok(Self(Arc::new(model.map_err(convert_error)?)))
+    }
+
+    /// As in [`proofgate_model::Model::check_private_copies`].
+    fn check_private_copies(
+        &self,
+        py: Python<'_>,
+        tensors: Vec<Tensor<PyBackedBytes>>,
+        skipped_names: BTreeSet<String>,
+    ) -> PyResult<()> {
+        let views = view_tensors(&tensors)?;
+        py.detach(|| self.0.check_private_copies(&views, &skipped_names))
+            .map_err(convert_error)
+    }
+
+    fn save_load_record(
+        &self,
+        py: Python<'_>,
+        directory: PathBuf,
+        record: Option<&str>,
+    ) -> PyResult<()> {
+        py.detach(|| LoadRecords::new(&directory, Digest(self.0.get_hash())).save(record))
+            .map_err(convert_error)
+    }
+
+    fn read_load_records(
+        &self,
+        py: Python<'_>,
+        directory: PathBuf,
+    ) -> PyResult<Option<Vec<String>>> {
+        py.detach(|| LoadRecords::new(&directory, Digest(self.0.get_hash())).read())
+            .map_err(convert_error)
     }
 
     fn compute_hash(&self, py: Python<'_>) -> String {

@@ -1,6 +1,6 @@
 //! Reads promoted models.
 
-use std::path::PathBuf;
+use std::{ffi::OsString, path::PathBuf};
 
 use proofgate_client::{ClientConfig, Session};
 use pyo3::prelude::*;
@@ -19,6 +19,10 @@ impl Reader {
             session.select_task(task).await
         };
         run_call(py, open).map(Self)
+    }
+
+    fn get_directory(&self) -> OsString {
+        self.0.get_directory().into()
     }
 
     fn fetch_model(&self, py: Python<'_>, tag: &str) -> PyResult<PromotedModel> {

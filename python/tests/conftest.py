@@ -21,6 +21,14 @@ def seed_generators():
     torch.manual_seed(0)
 
 
+@pytest.fixture(autouse=True)
+def clear_load_records():
+    """Tests have equal seeds and so equal models, whose loads the package would relate."""
+    proofgate._loading._modules.clear()
+    proofgate._loading._tree_loads.clear()
+    proofgate._roles._samples.clear()
+
+
 @pytest.fixture
 def run_clock(tmp_path, monkeypatch):
     """Stop round time, except while a bank of this process awaits the end of a round.

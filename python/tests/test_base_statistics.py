@@ -157,8 +157,8 @@ def test_a_module_with_a_merged_adapter_is_refused(model):
 
 @pytest.fixture
 def bank_model(model, tmp_path):
-    bank = SimpleNamespace(get_key=lambda: str(tmp_path), get_directory=lambda: str(tmp_path))
-    return proofgate.Model(model._native, Origin(bank, 1))
+    bank = SimpleNamespace(get_key=lambda: str(tmp_path))
+    return proofgate.Model(model._native, Origin(bank, 1), str(tmp_path / "task"))
 
 
 def restore_checkpoint(network):
@@ -185,7 +185,7 @@ def test_a_restart_with_other_parameters_and_statistics_needs_a_decision(bank_mo
 
 def test_a_corrupt_record_of_a_base_is_replaced(bank_model, tmp_path, caplog):
     bank_model.load_into(create_network())
-    (path,) = tmp_path.glob("base-statistics/*/*")
+    (path,) = tmp_path.glob("task/base-statistics/*/*")
     path.write_bytes(b"corrupt")
     for _ in range(2):
         bank_model.load_into(create_network())
@@ -203,3 +203,47 @@ def test_another_lora_alpha_is_refused(tmp_path, is_declared):
         proofgate.InvalidTensorError, match=r"scaling 8.0, expected 4.0.*lora_alpha"
     ):
         model.load_into(create_network(lora_alpha=16))
+
+
+@pytest.fixture
+def select_task(model, tmp_path):
+    def select(task, is_bank=True):
+        origin = Origin(SimpleNamespace(get_key=lambda: f"1-{tmp_path}-{task}"), 1)
+        return proofgate.Model(model._native, origin if is_bank else None, str(tmp_path / task))
+
+    return select
+
+
+@pytest.mark.parametrize("first_task", ["card", "wire", "reader", "file"])
+def test_a_checkpoint_gets_the_original_statistics_whichever_task_comes_first(
+    model, select_task, first_task
+):
+    models = {task: select_task(task) for task in ("card", "wire")}
+    network = create_network()
+    for each in models.values():
+        each.load_into(network)
+        change_statistics(network)
+    first_model = (models | {"reader": select_task("wire", False), "file": model})[first_task]
+    first_model.load_into(network := restore_checkpoint(network))
+    assert first_task == "file" or network(ROWS).equal(create_network()(ROWS))
+    for each in models.values():
+        each.load_into(network)
+        assert network(ROWS).equal(create_network()(ROWS))
+
+
+@pytest.mark.parametrize("is_new_base", [False, True])
+def test_other_statistics_in_a_new_task_need_a_decision(select_task, is_new_base):
+    select_task("card").load_into(network := create_network())
+    select_task("equal").load_into(create_network())
+    network = restore_checkpoint(change_statistics(network))
+    expected = (network if is_new_base else create_network())(ROWS)
+    with pytest.raises(proofgate.InvalidTensorError, match="another task.*is_new_base=False"):
+        select_task("wire").load_into(network)
+    select_task("wire").load_into(network, is_new_base=is_new_base)
+    assert network(ROWS).equal(expected)
+
+
+@pytest.mark.xfail(strict=True, reason="the file of an adapter records nothing of its base")
+def test_known_issue_another_base_is_refused(model):
+    with pytest.raises(proofgate.InvalidTensorError):
+        model.load_into(create_network(1))

@@ -186,3 +186,13 @@ def test_a_table_that_the_command_line_declares_local_stays_at_the_bank(
     published = training_round.await_end().model
     np.testing.assert_array_equal(published["embedding.weight"], initial["embedding"].weight.data)
     assert published.get_role("embedding.weight") == "local"
+
+
+def test_a_module_that_ties_undeclared_clones_names_the_missing_role(write_model, caplog):
+    network = nn.ModuleDict({name: nn.Linear(2, 2, bias=False) for name in ("encode", "decode")})
+    network["decode"].weight = network["encode"].weight
+    clones = {name: tensor.clone() for name, tensor in network.state_dict().items()}
+    write_model(clones, roles={"encode.*": "tied:decode.weight"}).load_into(network)
+    assert not caplog.messages
+    write_model(clones).load_into(network)
+    assert ['"tied:decode.weight"' in message for message in caplog.messages] == [True]

@@ -228,7 +228,8 @@ def test_a_copy_is_refused_after_a_skip_through_another_model_object(write_model
         encode_submission(model := create_model(receiver), trained)
     assert encode_submission(create_model("another bank"), trained)["head.bias"][0] == 7
     model["head.bias"][:] = 8
-    assert encode_submission(model, model)["head.bias"][0] == 8
+    with pytest.raises(proofgate.InvalidTensorError, match='has skipped "head.bias"'):
+        encode_submission(model, model)
     # The load through the round's model shows what the weights are.
     model.load_into(trained, skip="head.*")
     submitted = encode_submission(model, copy.deepcopy(trained))
@@ -440,7 +441,7 @@ def test_repeated_loads_retain_no_earlier_dict_or_record(write_model):
         model.load_into(state := network.state_dict(), skip="head.*")
         references.append(weakref.ref(state))
     assert [reference() for reference in references[:-1]] == [None] * 4
-    assert len(model._loads[id(network)].later_loads) == 1
+    assert len(model._loads[id(network), frozenset()].later_loads) == 1
     assert "head.bias" in encode_submission(model, first)
 
 

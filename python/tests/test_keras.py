@@ -548,3 +548,31 @@ def test_a_statistic_that_a_callback_assigns_is_submitted(write_model, name, rol
     submitted = {tensor[0]: decode_tensor(*tensor) for tensor in model._encode_trained(network)}
     assert len(submitted) == 3
     np.testing.assert_equal(submitted[next(iter(model))], layer.factor.numpy())
+
+
+class Scale(keras.layers.Layer):
+    def __init__(self, factors):
+        super().__init__()
+        self.factors = factors
+
+    def call(self, rows):
+        return rows * self.factors[0]
+
+    def get_config(self):
+        return {}
+
+
+@pytest.mark.parametrize(
+    "create_operation",
+    [lambda it: keras.layers.Lambda(lambda rows: rows * it), lambda it: Scale([it])],
+)
+def test_branches_that_differ_only_in_their_code_need_names(write_model, create_operation):
+    def create_network(factors, names=(None, None)):
+        rows, pairs = keras.Input((4,)), zip(factors, names, strict=True)
+        outputs = [create_operation(it)(keras.layers.Dense(4, name=key)(rows)) for it, key in pairs]
+        return keras.Model(rows, keras.layers.Add()(outputs))
+
+    with pytest.raises(proofgate.InvalidTensorError, match="only the code of a Lambda"):
+        write_model(create_network([2, 3]))
+    write_model(create_network([2, 2]))
+    write_model(create_network([2, 3], ["payer", "payee"]))

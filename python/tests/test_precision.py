@@ -6,6 +6,7 @@ import numpy as np
 import proofgate
 import pytest
 import torch
+from proofgate._tensors import decode_tensor
 from torch import nn
 
 
@@ -64,3 +65,31 @@ def test_a_scalar_that_fits_16_bits_by_chance_is_accepted_beside_wider_changes(w
         model._encode_trained(weights)
     weights["weight"] = weights["weight"] + np.float32(0.01)
     assert {tensor[1] for tensor in model._encode_trained(weights)} == {"F32"}
+
+
+def compute_submitted_change(model, weights):
+    tensors = model._encode_trained(weights)
+    return np.concatenate([(decode_tensor(*it) - model[it[0]]).ravel() for it in tensors])
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.half])
+@pytest.mark.parametrize(("width", "offset"), [(2, 1e-5), (32, 1e-5), (32, 0.1)])
+@pytest.mark.parametrize("form", ["module", "state", "master weights", "exact master weights"])
+def test_a_module_that_is_widened_after_its_load_submits_no_rounding_error(
+    write_model, dtype, width, offset, form
+):
+    model, network = write_model(nn.Linear(width, width)), nn.Linear(width, width).to(dtype)
+    model.load_into(network)
+    masters = {name: it.float() + offset for name, it in network.state_dict().items()}
+    forms = {"master weights": masters, "module": network.float(), "state": network.state_dict()}
+    forms["exact master weights"] = {name: model[name] + np.float32(offset) for name in model}
+    for parameter in network.parameters():
+        parameter.data += offset
+    np.testing.assert_allclose(compute_submitted_change(model, forms[form]), offset, atol=1e-7)
+
+
+@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.half, torch.float32])
+def test_arrays_that_were_rounded_and_widened_before_training_are_recognized(write_model, dtype):
+    model, change = write_model({"weight": torch.randn(256)}), 1e-4 * torch.randn(256)
+    weights = {"weight": torch.tensor(model["weight"]).to(dtype).float() + change}
+    np.testing.assert_allclose(compute_submitted_change(model, weights), change, atol=3e-7)

@@ -120,3 +120,48 @@ def test_arrays_from_a_process_that_has_read_no_model_get_one_warning(create_mod
     for _ in range(2):
         assert len(model._encode_trained({"weight": np.ones(2, "f4")})) == 1
     assert ["has read no model" in message for message in caplog.messages] == [True]
+
+
+def select_task(model, task, ended_round=1):
+    bank = SimpleNamespace(get_key=lambda: f"1-{task}")
+    return proofgate.Model(model._native, Origin(bank, ended_round))
+
+
+def test_a_module_that_was_never_loaded_is_refused_in_round_1(create_model):
+    assert_refused(select_task(create_model(create_network()), "first", 0), create_network())
+
+
+@pytest.mark.parametrize("form", ["module", "state", "head"])
+@pytest.mark.parametrize("name", ["0.weight", "0.running_mean"])
+def test_a_backbone_that_another_model_has_overwritten_is_refused(create_model, form, name):
+    def create_normalized_network():
+        return nn.Sequential(nn.BatchNorm1d(2).requires_grad_(False), nn.Linear(2, 1))
+
+    card, wire, first, second = (create_normalized_network() for _ in range(4))
+    second[0], forms = first[0], {"module": first, "state": first.state_dict()}
+    forms["head"] = {key: it for key, it in first.state_dict().items() if key.startswith("1.")}
+    (model := create_model(card)).load_into(first)
+    create_model(wire).load_into(second)
+    model._encode_trained(forms[form])
+    wire.state_dict()[name].add_(1)
+    create_model(wire).load_into(second)
+    with pytest.raises(proofgate.InvalidTensorError, match=f'"{name}" the values of model'):
+        model._encode_trained(forms[form])
+
+
+def test_a_tensor_that_another_task_has_loaded_from_the_same_file_is_refused(create_model):
+    model = create_model(network := create_network())
+    card, wire = select_task(model, "card"), select_task(model, "wire")
+    card.load_into(network)
+    wire.load_into(network)
+    assert len(wire._encode_trained(network)) == 2
+    with pytest.raises(proofgate.InvalidTensorError, match="last loaded for another task"):
+        card._encode_trained(network)
+
+
+@pytest.mark.xfail(strict=True, reason="new arrays do not show from which model they were computed")
+def test_known_issue_new_arrays_from_an_earlier_model_are_refused(create_model):
+    earlier, current = (create_model({"weight": np.full(2, value, "f4")}) for value in (0.3, 0.4))
+    trained = {"weight": earlier["weight"] + 1}
+    assert current["weight"].size == 2
+    assert_refused(current, trained)

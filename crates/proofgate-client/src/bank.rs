@@ -331,7 +331,9 @@ impl Bank {
         let (number, session) = (round.get_number(), &self.0.session);
         (session.0.chain.lock()).check_floor(&round.announcement.statement)?;
         // A submission for an ended round enters no sum. It is sent all the same: only the service refuses.
-        let checks_resend = checks_resend && session.get_ended_round() < number;
+        // A zero adds nothing to a sum, and a bank that only evaluates has no other update to send.
+        let checks_resend =
+            checks_resend && session.get_ended_round() < number && !fingerprint.is_zero;
         if checks_resend {
             Box::pin(self.check_resend(&round.announcement.statement, fingerprint)).await?;
         }

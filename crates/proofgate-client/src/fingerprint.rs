@@ -22,6 +22,8 @@ pub(crate) struct UpdateFingerprint {
     pub digests: UpdateDigests,
     /// Covers neither the statistics nor the metrics.
     pub weights_digest: Digest,
+    /// Whether it changes no weight and no statistic, as that of a bank that only reports metrics.
+    pub is_zero: bool,
     /// `None` for an update that the caller has quantized.
     l2_norm: Option<f64>,
 }
@@ -55,6 +57,12 @@ impl UpdateFingerprint {
             Update::Floats(update) => bytemuck::cast_slice(&update.weights),
             Update::Quantized(values) => bytemuck::cast_slice(values),
         });
+        let is_zero = match update {
+            Update::Floats(update) => {
+                l2_norm == Some(0.0) && update.statistics.iter().all(|[start, own]| start == own)
+            }
+            Update::Quantized(values) => values.iter().all(|&value| value == 0),
+        };
         let without_metrics = Digest::compute(&encoding::encode(&(weights_digest, moments)));
         Self {
             digests: UpdateDigests {
@@ -62,6 +70,7 @@ impl UpdateFingerprint {
                 without_metrics: Some(without_metrics),
             },
             weights_digest,
+            is_zero,
             l2_norm,
         }
     }

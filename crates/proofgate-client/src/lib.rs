@@ -36,6 +36,7 @@ mod error;
 mod failover;
 mod fingerprint;
 mod ledger;
+mod load_records;
 mod observation;
 mod operator;
 mod output_file;
@@ -63,6 +64,7 @@ pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeou
 pub use cross_check::finish_renewal_checks;
 pub use error::Error;
 pub use ledger::{Ledger, LedgerEntry};
+pub use load_records::LoadRecords;
 pub use observation::{Answer, Observation, Observer};
 pub use operator::{
     EvictionOptions, IdentityStatus, ModelFiles, Operator, Proposals, QueryTask, QueryTaskOptions,

@@ -512,7 +512,7 @@ fn write_temporary_file(path: &Path, bytes: &[u8]) -> io::Result<NamedTempFile> 
 }
 
 /// Creates `directory` and its ancestors durably.
-fn create_directory(directory: &Path) -> io::Result<()> {
+pub(crate) fn create_directory(directory: &Path) -> io::Result<()> {
     if directory.is_dir() {
         return Ok(());
     }
@@ -527,7 +527,7 @@ fn get_parent(path: &Path) -> &Path {
         .unwrap_or(Path::new("."))
 }
 
-fn sync_parent(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_parent(path: &Path) -> io::Result<()> {
     sync_directory(get_parent(path))
 }
 

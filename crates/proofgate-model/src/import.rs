@@ -76,6 +76,18 @@ impl Model {
         encode_model(&tensors, &options, annotations, !is_recorded)
     }
 
+    /// Does the same as [`Self::import_with`] for this model, with `tensors` in place of its own.
+    pub fn rewrite(
+        &self,
+        mut tensors: Vec<TensorView>,
+        options: &ImportOptions,
+    ) -> Result<Self, ModelError> {
+        let (header, _) = parse_safetensors(self.as_bytes())?;
+        tensors.sort_unstable_by(|left, right| left.name.cmp(&right.name));
+        let (options, annotations) = read_options(&header, &mut tensors, options)?;
+        encode_model(&tensors, &options, annotations, false)
+    }
+
     /// Fails if the header at the start of `prefix` shows that [`Self::import_with`] would exceed
     /// [`MAX_DIMENSION`] or [`MAX_MODEL_BYTES`]. Otherwise returns the file length that it states.
     pub fn check_limits(prefix: &[u8], options: &ImportOptions) -> Result<u64, ModelError> {

@@ -30,6 +30,7 @@ mod model_update;
 mod normalization;
 mod optimizer_state;
 mod plan;
+mod private_copies;
 mod profile;
 mod quantization;
 mod report;

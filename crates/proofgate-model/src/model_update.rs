@@ -1,6 +1,6 @@
 //! The difference between a bank's trained tensors and the model.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::constant_inputs::find_constant_inputs;
@@ -85,6 +85,7 @@ impl Model {
     /// would revert all earlier updates that are smaller than one step of the dtype.
     pub fn compute_update(&self, trained: &[TensorView]) -> Result<ModelUpdate, ModelError> {
         let matches = self.match_tensors(trained)?;
+        self.check_private_copies(trained, &BTreeSet::new())?;
         let mut update = ModelUpdate::from(Vec::with_capacity(self.get_dimension()));
         let mut ranges_by_content = BTreeMap::<_, Vec<_>>::new();
         for (entry, tensor) in self.layout.entries.iter().zip(&matches) {

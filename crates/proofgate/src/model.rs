@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use clap::{Args, Subcommand};
-use proofgate_client::PromotedModel;
+use proofgate_client::{Error, LoadRecords, PromotedModel, Session};
 use proofgate_core::{DEFAULT_TASK_NAME, Digest};
 use proofgate_model::Model;
 
@@ -83,7 +83,16 @@ impl ModelCommand {
 impl GetOptions {
     async fn get_promoted_model(&self, tag: &str) -> anyhow::Result<()> {
         let client = self.client.apply_bank_default();
-        let (config, session) = (client.load_config()?, client.open_task_session().await?);
+        let config = client.load_config()?;
+        let cluster = Session::open(&config)?;
+        let session = loop {
+            match cluster.select_task(client.get_task_name()).await {
+                Err(error @ Error::Timeout { .. }) if self.wait => {
+                    tracing::warn!(%error, tag, "still waiting for a promotion")
+                }
+                result => break result?,
+            }
+        };
         let promoted = if self.wait {
             // A file that is missing, damaged or of another tag or task is replaced at once.
             let known = PromotedModel::read(
@@ -109,13 +118,17 @@ impl GetOptions {
         let base = self.base.as_deref().map(read_base_model).transpose()?;
         let session = self.client.apply_bank_default().open_task_session().await?;
         // A bank trains next, and must not learn only afterwards that it cannot submit.
-        if session.get_identity().get_principal().role == proofgate_core::Role::Bank {
+        let is_bank = session.get_identity().get_principal().role == proofgate_core::Role::Bank;
+        if is_bank {
             session.check_state_directory()?;
         }
         let model = match base {
             Some(base) => session.update_model(base, self.round).await?,
             None => session.get_model(self.round).await?,
         };
+        if is_bank {
+            LoadRecords::new(session.get_directory(), Digest(model.get_hash())).save(None)?;
+        }
         write_file(&self.output, model.as_bytes())?;
         print_line(format_args!(
             "wrote model {} with {} trained parameters to {}",

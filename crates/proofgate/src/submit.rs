@@ -4,9 +4,9 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, bail};
 use clap::Args;
-use proofgate_client::{Accepted, Bank, Error, Round, Update};
-use proofgate_core::RoundResult;
-use proofgate_model::{Model, read_safetensors};
+use proofgate_client::{Accepted, Bank, Error, LoadRecords, Round, Update};
+use proofgate_core::{Digest, RoundResult};
+use proofgate_model::{Model, TensorView, read_safetensors};
 use serde_json::json;
 
 use crate::{
@@ -61,9 +61,9 @@ impl SubmitOptions {
     async fn submit_update(&self) -> anyhow::Result<()> {
         let base = read_base_model(&self.base)?;
         let trained = read_checkpoint(&self.trained, read_bytes)?;
-        let mut update = read_safetensors(&trained)
-            .and_then(|tensors| base.compute_update(&tensors))
-            .with_context(|| self.trained.display().to_string())?;
+        let describe_file = || self.trained.display().to_string();
+        let tensors = read_safetensors(&trained).with_context(describe_file)?;
+        let mut update = base.compute_update(&tensors).with_context(describe_file)?;
         for (name, value) in &self.metrics {
             if update.metrics.insert(name.clone(), *value).is_some() {
                 bail!("--metric {name:?} is given more than once");
@@ -73,6 +73,7 @@ impl SubmitOptions {
         let client = self.client.apply_bank_default();
         let delivery = client.load_config()?.model_delivery;
         let bank = Bank::from_session(client.open_task_session().await?, delivery)?;
+        check_skipped_tensors(&bank, &base, &tensors).with_context(describe_file)?;
         let (base, update) = (Arc::new(base), Arc::new(Update::from(update)));
         let find_receipt = || bank.find_update_receipt(base.clone(), update.clone());
         let report_earlier = async |accepted| {
@@ -203,6 +204,21 @@ impl SubmitOptions {
         }
         Ok(())
     }
+}
+
+/// Fails if `tensors` would publish what `load_into` of the Python package has skipped for `base`.
+fn check_skipped_tensors(bank: &Bank, base: &Model, tensors: &[TensorView]) -> anyhow::Result<()> {
+    let records = LoadRecords::new(bank.get_session().get_directory(), Digest(base.get_hash()));
+    let skipped_names = records.list_skipped_names()?;
+    for tensor in tensors {
+        if skipped_names.contains(&*tensor.name) && base.has_changed(tensor)? {
+            bail!(
+                "tensor {:?} differs from --base, but load_into has skipped it for that model; give it the values of --base, or pass the module to submit in Python",
+                tensor.name
+            );
+        }
+    }
+    Ok(())
 }
 
 async fn await_round(bank: &Bank, base: Arc<Model>) -> anyhow::Result<Round> {
