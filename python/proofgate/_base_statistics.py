@@ -65,9 +65,9 @@ def reset_base_statistics(
             if not keep_statistics:
                 raise InvalidTensorError(
                     f"the running statistics of the base, such as {format_names(list(buffers), 1)},"
-                    " differ from those that it had in another task. If training has changed them,"
-                    " pass is_new_base=False to reset them. If this task has a base with other"
-                    " statistics, pass is_new_base=True once to keep them"
+                    " differ from those that it had in another task or before a restore. If"
+                    " training has changed them, pass is_new_base=False to reset them. If this task"
+                    " has a base with other statistics, pass is_new_base=True once to keep them"
                 )
             return
     originals, changed_names, unclear_names = {}, [], []
