@@ -69,7 +69,7 @@ async fn second_task_trains_its_own_model_and_its_evidence_verifies_offline() {
     let outsider = banks[2].select_task("wire").await;
     assert!(matches!(outsider, Err(Error::UnknownTask { .. })));
 
-    shell.expect_error("proofgate operator attach --set flag=False", "in lowercase");
+    shell.expect_exit("proofgate operator attach --set a=False", 2, "lowercase");
     shell.write_file("schema.json", "[]");
     shell.write_file("large.bin", vec![0; 1 << 20]);
     for (options, expected) in [
