@@ -12,7 +12,7 @@ use proofgate_core::{
     closing::RoundWait,
     detector::{Capabilities, Placement, is_node_unknown, is_slow_minority},
     state::Holder,
-    timeouts::{CALL_TIMEOUT, HEARTBEAT_TIMEOUT, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT, Timeouts},
+    timeouts::{CALL_TIMEOUT, HEARTBEAT_TIMEOUT, NODE_DOWN_TIMEOUT, Timeouts},
 };
 use proofgate_proto::status::Alarm;
 use proofgate_transport::Endpoint;
@@ -85,6 +85,8 @@ pub struct TaskView {
     pub public_blobs: Vec<BlobRef>,
     /// What the round waits for, once it is closed.
     pub waits: Vec<RoundWait>,
+    /// The holders from which direct reads of that round's bodies have failed.
+    pub unreadable_holders: BTreeSet<Principal>,
 }
 
 /// One ingest role: a dedicated node or a coordinator.
@@ -133,6 +135,7 @@ impl View {
             certified_count: 0,
             public_blobs: Vec::new(),
             waits: Vec::new(),
+            unreadable_holders: BTreeSet::new(),
         };
         self.tasks.get(&task).unwrap_or(&UNLISTED)
     }
@@ -221,11 +224,10 @@ impl View {
             .filter_map(|holder| self.find_live_ingest(holder.node))
     }
 
-    /// Returns whether the copies on `node` should no longer be counted on.
-    pub(crate) fn is_abandoned(&self, node: Principal) -> bool {
-        self.find_ingest(node)
-            .map_or(self.leader_uptime_ms, |ingest| ingest.silent_ms)
-            >= NODE_LOST_TIMEOUT.as_millis() as u64
+    /// Returns the time since the latest heartbeat of the ingest role of `node`.
+    pub(crate) fn get_silence(&self, node: Principal) -> Duration {
+        let ingest = self.find_ingest(node);
+        Duration::from_millis(ingest.map_or(self.leader_uptime_ms, |it| it.silent_ms))
     }
 
     /// Returns the time by which queues may lengthen any silence. It is limited, so that no node can hide a failure for long.

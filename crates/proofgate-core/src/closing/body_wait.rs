@@ -12,6 +12,7 @@ use std::{
 use super::{
     ClusterHealth, RoundAlarm, RoundWait,
     lease::{Charge, Lease, LeaseTerms},
+    lost_bodies::is_body_missing,
     shared_outage::{MIN_BANK_COUNT, count_banks, find_shared_outage},
 };
 use crate::{
@@ -34,7 +35,7 @@ pub(super) struct Interval {
 
 #[derive(Default)]
 pub(super) struct BodyWait {
-    /// Each lease, with the holders in the log, all of which are lost.
+    /// Each lease, with the holders in the log, all of which are lost or unreadable.
     bodies: BTreeMap<SubmissionId, (Lease, Vec<Holder>)>,
     time_since_deadline: Duration,
     /// The time since the extended deadline without outages, by which the pauses for an overload are limited.
@@ -210,8 +211,8 @@ impl BodyWait {
             let (mut lease, lost_holders) = previous.remove(&attempt.id).unwrap_or_default();
             let is_silence_conclusive =
                 !lost_holders.is_empty() || self.remaining_recovery_time.is_zero();
-            let is_lost = |holder: &Holder| is_silence_conclusive && health.is_lost(holder.node);
-            if !attempt.holders.iter().all(is_lost) {
+            let get_silence = |node| health.get_silence(node) * u32::from(is_silence_conclusive);
+            if !is_body_missing(attempt, get_silence, &health.unreadable_holders) {
                 continue;
             }
             let is_lost = attempt.status != AttemptStatus::Pending || stored.contains(&attempt.id);

@@ -1,6 +1,6 @@
 //! What the leader knows of the nodes from their heartbeats.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use crate::{
     BankId, Principal, Role, SubmissionId,
@@ -19,6 +19,8 @@ pub struct ClusterHealth {
     pub unlisted_silence: Duration,
     /// Whether enough ingest roles, at two sites, are up to store a body.
     pub can_store_bodies: bool,
+    /// The holders from which direct reads of the round's bodies have failed.
+    pub unreadable_holders: BTreeSet<Principal>,
 }
 
 /// The latest heartbeat of one ingest role.

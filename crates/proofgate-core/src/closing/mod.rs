@@ -10,6 +10,7 @@ mod delivery_wait;
 mod driver;
 mod health;
 mod lease;
+mod lost_bodies;
 mod round_pacer;
 mod shared_outage;
 mod waits;

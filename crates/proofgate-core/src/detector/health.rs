@@ -35,7 +35,7 @@ pub enum Cause {
     /// It has no space for a further body, or its writes fail.
     #[strum(to_string = "full or failing storage")]
     FailingStorage,
-    /// Folds or verifiers keep failing to read its bodies.
+    /// Direct reads of its bodies have failed. A late answer is no failure.
     #[strum(to_string = "unreadable bodies")]
     UnreadableBodies,
     /// Its writes to the log are slow.

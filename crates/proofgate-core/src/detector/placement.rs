@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use itertools::Itertools;
 
 use super::Health;
-use crate::{BankId, Principal, Role, SiteId};
+use crate::{BankId, MIN_VERDICT_SITES, Principal, Role, SiteId};
 
 /// An ingest role that can store bodies, with its site and its health for that.
 type Candidate = (Principal, SiteId, Health);
@@ -25,21 +25,25 @@ pub struct Placement {
 
 impl Placement {
     /// Places bodies of `copy_count` copies on `candidates`. Degraded nodes are ejected if the others can store
-    /// those at different sites. Coordinators are left out if the others also have a node to spare.
+    /// those at two sites, as they would if the degraded ones were down. Coordinators are left out if the others have as
+    /// many sites, and a node to spare.
     pub(super) fn new(mut candidates: Vec<Candidate>, copy_count: usize) -> Self {
         let count_sites =
             |nodes: &[Candidate]| BTreeSet::from_iter(nodes.iter().map(|it| it.1)).len();
         let degraded = candidates.iter().filter(|it| !it.2.is_healthy());
         let mut ejected = BTreeSet::from_iter(degraded.map(|it| it.0));
-        let site_count = count_sites(&candidates).min(copy_count);
-        let mut retain_if_enough = |min_count, is_preferred: fn(&Candidate) -> bool| {
-            let preferred: Vec<_> = candidates.iter().copied().filter(is_preferred).collect();
-            if preferred.len() >= min_count && count_sites(&preferred) >= site_count {
-                candidates = preferred;
-            }
-        };
-        retain_if_enough(copy_count, |it| it.2.is_healthy());
-        retain_if_enough(copy_count + 1, |it| it.0.role == Role::Ingest);
+        let mut retain_if_enough =
+            |min_count, site_count: usize, is_preferred: fn(&Candidate) -> bool| {
+                let site_count = site_count.min(count_sites(&candidates));
+                let preferred: Vec<_> = candidates.iter().copied().filter(is_preferred).collect();
+                if preferred.len() >= min_count && count_sites(&preferred) >= site_count {
+                    candidates = preferred;
+                }
+            };
+        retain_if_enough(copy_count, copy_count.min(MIN_VERDICT_SITES), |it| {
+            it.2.is_healthy()
+        });
+        retain_if_enough(copy_count + 1, copy_count, |it| it.0.role == Role::Ingest);
         let mut ring = Vec::from_iter(candidates.iter().map(|it| (it.0, it.1)));
         let mut node_counts = BTreeMap::new();
         ejected.retain(|node| ring.iter().all(|member| member.0 != *node));

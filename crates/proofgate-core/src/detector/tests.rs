@@ -303,3 +303,14 @@ fn nodes_of_several_sites_are_ejected_only_if_they_are_very_late() {
         assert_eq!(nodes.list_ejected_ids(), expected);
     }
 }
+
+/// Six coordinators keep three copies, which two sites can hold.
+#[test]
+fn slow_site_of_three_is_ejected_although_a_body_has_three_copies() {
+    let describe = |id| {
+        let health = Capabilities::from_causes((id % 3 == 0).then_some(Cause::SlowTransfers));
+        (get_ingest(id), SiteId(id % 3), health.storing)
+    };
+    let placement = Placement::new((0..9).map(describe).collect(), 3);
+    assert_eq!(placement.ejected, [0, 3, 6].map(get_ingest).into());
+}

@@ -9,7 +9,7 @@ use super::{Adder, FoldError, FoldPlan};
 use crate::{
     NodeRegistry, Principal, SiteId,
     closing::ClusterHealth,
-    timeouts::{Backoff, NODE_DOWN_TIMEOUT, NODE_LOST_TIMEOUT},
+    timeouts::{Backoff, NODE_DOWN_TIMEOUT},
 };
 
 /// The time for which a node is avoided after a failure. Its bodies meanwhile cost a transfer each.
@@ -31,22 +31,22 @@ pub(super) fn compute_max_read_count(sum_length: usize) -> usize {
 pub(super) struct FailureHistory {
     /// The end of each node's avoidance, and the number of avoidances since its latest success.
     avoidances: BTreeMap<Principal, (Duration, u32)>,
-    /// The times of the first and of the latest failure of each node since its latest success.
-    periods: BTreeMap<Principal, (Duration, Duration)>,
+    /// The nodes that have failed or been late, and then failed a direct read, since a fold last used their copies.
+    pub unreadable_holders: BTreeSet<Principal>,
+    /// The nodes that have failed since the latest success of any fold.
+    failed_nodes: BTreeSet<Principal>,
     mismatch_counts: BTreeMap<Option<SiteId>, u32>,
 }
 
 impl FailureHistory {
-    /// Records `error` of a fold that began at `started_at`.
-    pub fn record_error(
-        &mut self,
-        error: FoldError,
-        registry: &NodeRegistry,
-        (started_at, now): (Duration, Duration),
-    ) {
+    pub fn record_error(&mut self, error: FoldError, registry: &NodeRegistry, now: Duration) {
         match error {
-            FoldError::Holder(node) => {
-                self.extend_period(node, (started_at, now));
+            FoldError::Holder(node) | FoldError::Unreadable(node) => {
+                // An adder can blame its source falsely, so the source must have failed before.
+                if error == FoldError::Unreadable(node) && self.avoidances.contains_key(&node) {
+                    self.unreadable_holders.insert(node);
+                }
+                self.failed_nodes.insert(node);
                 self.avoid_node(node, now);
             }
             // Either site may be wrong. If the other one is, it disagrees with its next partner too.
@@ -65,34 +65,28 @@ impl FailureHistory {
         }
     }
 
-    /// Records that `node` has not answered a fold that began at `started_at`.
-    pub fn extend_period(&mut self, node: Principal, (started_at, now): (Duration, Duration)) {
-        self.periods.entry(node).or_insert((started_at, now)).1 = now;
-    }
-
-    fn avoid_node(&mut self, node: Principal, now: Duration) {
+    pub fn avoid_node(&mut self, node: Principal, now: Duration) {
         let (end, count) = self.avoidances.entry(node).or_default();
         *count += u32::from(*end <= now);
         *end = now + AVOIDANCE.compute_delay(*count - 1);
     }
 
     pub fn record_success(&mut self, plan: &FoldPlan) {
+        self.failed_nodes.clear();
         for adder in plan.list_adders() {
             self.avoidances.remove(&adder.node);
-            self.periods.remove(&adder.source.unwrap_or(adder.node));
+            (self.unreadable_holders).remove(&adder.source.unwrap_or(adder.node));
         }
+    }
+
+    /// Lists the nodes that a fold should do without, also after their avoidance, so that each failure narrows the next plan.
+    pub fn list_suspects(&self) -> impl Iterator<Item = &Principal> {
+        self.failed_nodes.union(&self.unreadable_holders)
     }
 
     /// Returns the end of the latest avoidance of `node`.
     pub fn get_avoidance_end(&self, node: Principal) -> Duration {
         (self.avoidances.get(&node)).map_or(Duration::ZERO, |&(end, _)| end)
-    }
-
-    pub fn list_unreadable_holders(&self) -> impl Iterator<Item = Principal> {
-        let periods = self.periods.iter();
-        periods.filter_map(|(&node, &(first, latest))| {
-            (latest - first >= NODE_LOST_TIMEOUT).then_some(node)
-        })
     }
 }
 

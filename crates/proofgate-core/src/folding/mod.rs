@@ -14,5 +14,5 @@ mod weights;
 pub use plan::{Adder, FoldPlan, FoldWork, PlanError, SiteShares};
 pub use retention::{FoldRetention, StoredFold};
 pub use scheduler::{FoldAction, FoldEvent, FoldInputs, FoldScheduler};
-pub use tally::{FoldError, FoldOutcome, FoldReply, FoldTally, select_late_nodes};
+pub use tally::{FoldError, FoldOutcome, FoldReply, FoldTally};
 pub use weights::{ClassSum, FoldWeights, WeightCorrection};

@@ -11,7 +11,7 @@ use proofgate_proof::read_masked_update_digest;
 use super::FoldWeights;
 use crate::{
     BankId, Digest, NodeRegistry, Principal, SiteId, Statement, SubmissionId, WeightClasses,
-    state::{CheckedFold, Round},
+    state::{CheckedFold, Exclusions, Round},
 };
 
 /// One fold. It sums a sequence of submissions: the first acceptances in the log, and then `pending`.
@@ -72,6 +72,9 @@ pub enum PlanError {
     /// The two adders of a body are not registered at two sites.
     #[error("the body of bank {0} is not added at two sites")]
     SingleSite(BankId),
+    /// The registry keeps a revoked node, whose key may be in the hands of another site.
+    #[error("the adder {0} is revoked")]
+    RevokedAdder(Principal),
     /// The log lacks the commitment against which a body from a source is checked.
     #[error("the log lacks the commitment of bank {0}")]
     MissingCommitment(BankId),
@@ -94,9 +97,20 @@ impl FoldPlan {
             == (other.accepted_count, &other.pending, &other.adders)
     }
 
+    /// Returns whether the base lacks submissions of a logged fold of `checked_count`. A recount has no base.
+    pub fn has_superseded_base(&self, checked_count: u32) -> bool {
+        (1..checked_count).contains(&self.count_base_participants())
+    }
+
     /// Lists both adders of each body.
     pub fn list_adders(&self) -> impl Iterator<Item = Adder> {
         (self.adders.iter()).flat_map(|&(first, second)| [first, second])
+    }
+
+    /// Returns an adder that `exclusions` revoke. A source needs no trust.
+    pub fn find_revoked_adder(&self, exclusions: &Exclusions) -> Option<Principal> {
+        let mut nodes = self.list_adders().map(|adder| adder.node);
+        nodes.find(|node| exclusions.revoked_principals.contains(node))
     }
 
     /// Returns the adders and the sources.
@@ -115,7 +129,7 @@ impl FoldPlan {
     pub fn derive_work(
         &self,
         round: &Round,
-        registry: &NodeRegistry,
+        (registry, exclusions): (&NodeRegistry, &Exclusions),
         classes: &WeightClasses,
     ) -> Result<FoldWork, PlanError> {
         let count = self.count_participants();
@@ -127,6 +141,9 @@ impl FoldPlan {
         let (base, added) = sequence.split_at(self.count_base_participants() as usize);
         if !added.iter().map(|id| id.bank).all_unique() {
             return Err(PlanError::RepeatedBank);
+        }
+        if let Some(node) = self.find_revoked_adder(exclusions) {
+            return Err(PlanError::RevokedAdder(node));
         }
         let mut pairs: BTreeMap<[SiteId; 2], [SiteShares; 2]> = BTreeMap::new();
         for (&id, &(first, second)) in added.iter().zip(&self.adders) {

@@ -2,7 +2,7 @@
 //!
 //! Folds form a pipeline: each builds on the previous one before that is durable, and they enter the log in order,
 //! each with its acceptances. No fold ends for taking long. One that is overdue leaves the pipeline and runs on beside
-//! its replacement, and the first to be durable is logged.
+//! one rival, and the first to be durable is logged.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -25,6 +25,8 @@ use crate::{
 
 /// The most folds that are running or on their way into the log.
 const MAX_PIPELINE_LENGTH: usize = 8;
+/// The most by which the hedge delay of a rival is multiplied.
+const MAX_RIVAL_FACTOR: u32 = 64;
 /// The pause after a failure that no other adder can avoid.
 const RETRY_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, RETRY_DELAY.saturating_mul(16));
 
@@ -33,8 +35,10 @@ const RETRY_BACKOFF: Backoff = Backoff::new(RETRY_DELAY, RETRY_DELAY.saturating_
 pub struct FoldScheduler {
     /// The first builds on the log, and each further one on its predecessor.
     pipeline: Vec<ScheduledFold>,
-    /// The oldest and the latest of the folds that are overdue, or that need a holder which seems unusable.
+    /// The folds that are overdue, or that need a node which seems unusable: the oldest, and possibly its rival.
     stragglers: Vec<ScheduledFold>,
+    /// The number of rivals that have started since the latest success.
+    rival_count: u32,
     next_id: u64,
     pacer: FoldPacer,
     failures: FailureHistory,
@@ -120,9 +124,15 @@ impl FoldScheduler {
         (self.pipeline.iter().chain(&self.stragglers)).any(|it| it.id == id && it.stored.is_none())
     }
 
-    /// Lists the holders that have kept failing for so long that their banks should upload again.
-    pub fn list_unreadable_holders(&self) -> impl Iterator<Item = Principal> {
-        self.failures.list_unreadable_holders()
+    /// Returns whether the fold with `id` is durable and on its way into the log. The coordinators cancel one that
+    /// is neither running nor stored.
+    pub fn is_stored(&self, id: u64) -> bool {
+        (self.pipeline.iter()).any(|it| it.id == id && it.stored.is_some())
+    }
+
+    /// Returns the holders of unfolded bodies from which direct reads have failed. Lateness never adds one.
+    pub fn get_unreadable_holders(&self) -> &BTreeSet<Principal> {
+        &self.failures.unreadable_holders
     }
 
     /// Adds `plan` of an earlier leader to the pipeline, if it fits there. Returns what to ask the coordinators for.
@@ -180,6 +190,11 @@ impl FoldScheduler {
             self.record_event(event, inputs.registry, now);
         }
         self.drop_obsolete_folds(round, inputs.queue);
+        self.failures.unreadable_holders.retain(|&node| {
+            let unchecked = round.ledger.list_accepted(round.count_checked() as usize);
+            let mut attempts = unchecked.chain(inputs.queue.list_pending(round));
+            attempts.any(|attempt| attempt.holders.iter().any(|it| it.node == node))
+        });
         let mut actions = self.list_commits(round);
         // A node falls silent without an event.
         self.wake_at = (!self.pipeline.is_empty()).then_some(now + TICK_INTERVAL);
@@ -191,11 +206,10 @@ impl FoldScheduler {
     fn detect_silent_nodes(&self, health: &ClusterHealth) -> Option<(u64, FoldEvent)> {
         let mut running = self.pipeline.iter().filter(|fold| fold.stored.is_none());
         running.find_map(|fold| {
-            let nodes = fold.plan.collect_nodes().into_iter();
-            let errors =
-                Vec::from_iter(nodes.filter(|&it| !health.is_up(it)).map(FoldError::Holder));
-            (!errors.is_empty())
-                .then_some((fold.id, FoldEvent::Replied(FoldOutcome::Overdue(errors))))
+            let mut nodes = fold.plan.collect_nodes();
+            nodes.retain(|&node| !health.is_up(node));
+            (!nodes.is_empty())
+                .then_some((fold.id, FoldEvent::Replied(FoldOutcome::Overdue(nodes))))
         })
     }
 
@@ -210,7 +224,6 @@ impl FoldScheduler {
         let Some(fold) = folds.find(|fold| fold.id == id) else {
             return;
         };
-        let period = (fold.started_at, now);
         match event {
             FoldEvent::CommitFailed => fold.is_committing = false,
             FoldEvent::Committed => self.pipeline.retain(|fold| fold.id != id),
@@ -218,19 +231,12 @@ impl FoldScheduler {
                 fold.stored = Some(stored);
                 self.pacer.record_duration(now - fold.started_at);
                 self.failures.record_success(&fold.plan);
-                (self.failure_count, self.needs_recount) = (0, false);
+                (self.failure_count, self.rival_count, self.needs_recount) = (0, 0, false);
                 self.promote_straggler(id);
             }
-            FoldEvent::Replied(FoldOutcome::Overdue(errors)) => {
-                for error in errors {
-                    match error {
-                        // The avoidance of a node ends even if this fold waits for it forever.
-                        FoldError::Holder(node) if !fold.late_nodes.insert(node) => {
-                            self.failures.extend_period(node, period)
-                        }
-                        _ => self.failures.record_error(error, registry, period),
-                    }
-                }
+            FoldEvent::Replied(FoldOutcome::Overdue(nodes)) => {
+                let new_nodes = nodes.into_iter().filter(|&it| fold.late_nodes.insert(it));
+                new_nodes.for_each(|node| self.failures.avoid_node(node, now));
                 if let Some(index) = self.pipeline.iter().position(|fold| fold.id == id) {
                     let overdue = self.pipeline.drain(index..).next();
                     overdue.into_iter().for_each(|it| self.add_straggler(it));
@@ -238,7 +244,7 @@ impl FoldScheduler {
             }
             FoldEvent::Replied(FoldOutcome::Failed(errors)) => {
                 for error in errors {
-                    self.failures.record_error(error, registry, period);
+                    self.failures.record_error(error, registry, now);
                     self.needs_recount |= error == FoldError::BaseMissing;
                     if matches!(error, FoldError::BaseMissing | FoldError::NoMajority) {
                         self.retry_at = now + RETRY_BACKOFF.compute_delay(self.failure_count);
@@ -357,25 +363,43 @@ impl FoldScheduler {
         }
         // An avoidance ends, and a node returns, without an event.
         self.wake_at = Some(now + TICK_INTERVAL);
-        let plan = |base_count, last_resort| {
-            let base = (base_count, pending);
-            self.plan_fold(round, inputs, base, (&bodies, last_resort), now)
+        let stragglers = self.stragglers.iter();
+        let awaited = stragglers.flat_map(|it| &it.late_nodes);
+        let suspects = BTreeSet::from_iter(awaited.chain(self.failures.list_suspects()).copied());
+        let plan = |base_count, excluded: &BTreeSet<_>, last_resort| {
+            let is_avoided =
+                |node| now < self.failures.get_avoidance_end(node) || excluded.contains(&node);
+            let nodes = (inputs.health, inputs.registry);
+            let mut selection = AdderSelection::new(nodes, is_avoided, self.next_id as usize);
+            selection.last_resort = last_resort;
+            let work = plan_work(
+                round,
+                inputs.queue,
+                (base_count, pending),
+                &bodies,
+                selection,
+            )?;
+            Some(self.create_fold(round, inputs, work, now))
         };
         // Without the bodies, only the previous sum is left, and its coordinators may return.
-        let recount = needs_recount.then(|| plan(0, None)).flatten();
-        let regular = recount.or_else(|| plan(base_count, None));
+        let recount = needs_recount.then(|| plan(0, &suspects, None)).flatten();
+        let regular = recount.or_else(|| plan(base_count, &suspects, None));
         let is_regular = regular.is_some();
         let fold = regular.or_else(|| {
-            let holder = self.select_last_resort(round, &bodies, now)?;
-            plan(base_count, Some(holder))
+            let holder = Some(self.select_last_resort(round, &bodies, now)?);
+            // A call can hang although its node answers later ones.
+            plan(base_count, &suspects, holder)
+                .or_else(|| plan(base_count, &BTreeSet::new(), holder))
         })?;
         let action = FoldAction::Start(self.allocate_id(), fold.plan.clone());
+        self.rival_count += u32::from(!self.stragglers.is_empty());
+        self.stragglers.truncate(1);
         if is_regular {
             self.pacer.record_start(now);
             self.pipeline.push(fold);
         } else {
             self.last_resort_at = now + TICK_INTERVAL;
-            self.add_straggler(fold);
+            self.stragglers.push(fold);
         }
         Some(action)
     }
@@ -391,7 +415,10 @@ impl FoldScheduler {
         let usual_duration = self.pacer.estimate_duration(&health.timeouts);
         let is_late =
             |it: &ScheduledFold| it.stored.is_none() && now >= it.started_at + usual_duration;
-        if self.pipeline.len() >= MAX_PIPELINE_LENGTH {
+        let is_rival = |it: &ScheduledFold| {
+            it.stored.is_none() && (self.stragglers.first()).is_some_and(|oldest| it.id > oldest.id)
+        };
+        if self.pipeline.len() >= MAX_PIPELINE_LENGTH || self.pipeline.iter().any(is_rival) {
             None
         } else if is_final || (self.pipeline.is_empty() && self.failure_count > 0) {
             Some(self.retry_at)
@@ -404,8 +431,8 @@ impl FoldScheduler {
         }
     }
 
-    /// Returns a holder to try while the folds are idle, since the coordinators may reach one whose heartbeats do not
-    /// reach the leader. One is tried at a time, so that a lost one blocks only its own bodies.
+    /// Returns a holder to read directly while the folds are idle: it may serve bodies although it returns no sums, or
+    /// although its heartbeats do not reach the leader. One is tried at a time, so that a lost one blocks only its own bodies.
     fn select_last_resort(
         &self,
         round: &Round,
@@ -415,54 +442,11 @@ impl FoldScheduler {
         let is_idle = self.pipeline.is_empty()
             && now >= self.last_resort_at
             && (self.stragglers.iter()).all(|fold| !fold.late_nodes.is_empty());
-        let is_awaited = |node| {
-            now < self.failures.get_avoidance_end(node)
-                && (self.stragglers.iter()).any(|fold| fold.late_nodes.contains(&node))
-        };
         let unchecked = round.ledger.list_accepted(round.count_checked() as usize);
         (unchecked.chain(bodies.iter().copied()))
             .flat_map(|attempt| attempt.holders.iter().map(|holder| holder.node))
-            .filter(|&node| is_idle && !is_awaited(node))
+            .filter(|_| is_idle)
             .min_by_key(|&node| self.failures.get_avoidance_end(node))
-    }
-
-    /// Plans the fold of those `bodies` that two sites can add. Its base has `base_count` submissions, and ends with `pending`.
-    fn plan_fold(
-        &self,
-        round: &Round,
-        inputs: FoldInputs<'_>,
-        (base_count, pending): (u32, &[SubmissionId]),
-        (bodies, last_resort): (&[&Attempt], Option<Principal>),
-        now: Duration,
-    ) -> Option<ScheduledFold> {
-        let is_avoided = |node| now < self.failures.get_avoidance_end(node);
-        let nodes = (inputs.health, inputs.registry);
-        let mut selection = AdderSelection::new(nodes, is_avoided, self.next_id as usize);
-        selection.last_resort = last_resort;
-        // A fold holds a prefix of the acceptances, so it needs all that its base lacks.
-        let mut adders = (round.ledger.list_accepted(base_count as usize))
-            .map(|attempt| selection.select_adders(inputs.queue.list_holders(attempt)))
-            .collect::<Option<Vec<_>>>()?;
-        if round.phase == Phase::Open {
-            selection.max_read_count = compute_max_read_count(get_sum_length(round));
-        }
-        let candidates: BTreeMap<_, _> = (bodies.iter())
-            .filter_map(|attempt| {
-                Some((
-                    attempt.id,
-                    selection.select_adders(inputs.queue.list_holders(attempt))?,
-                ))
-            })
-            .collect();
-        let decisions = inputs.queue.create_decisions(candidates.keys().copied());
-        adders.extend(decisions.submissions.iter().map(|id| candidates[id]));
-        let plan = FoldPlan {
-            accepted_count: round.ledger.get_accepted_count(),
-            pending: [pending, &decisions.submissions].concat(),
-            adders,
-            hedge_delay: Duration::ZERO,
-        };
-        (!plan.adders.is_empty()).then(|| self.create_fold(round, inputs, (plan, decisions), now))
     }
 
     /// Returns the next fold, on top of the pipeline, with the hedge delay of this leader.
@@ -474,8 +458,11 @@ impl FoldScheduler {
         now: Duration,
     ) -> ScheduledFold {
         let (sum_length, timeouts) = (get_sum_length(round), &inputs.health.timeouts);
+        let delay = (self.pacer).compute_hedge_delay(plan.list_adders(), sum_length, timeouts);
+        // Each rival gets twice as long as the previous one, so a slow one completes beside a fold that hangs.
+        let doubling_count = (self.rival_count + 1) * u32::from(!self.stragglers.is_empty());
         plan.hedge_delay =
-            (self.pacer).compute_hedge_delay(plan.list_adders(), sum_length, timeouts);
+            Backoff::new(delay, delay * MAX_RIVAL_FACTOR).compute_delay(doubling_count);
         ScheduledFold {
             id: self.next_id + 1,
             parent_id: self.pipeline.last().map(|fold| fold.id),
@@ -488,6 +475,35 @@ impl FoldScheduler {
             is_committing: false,
         }
     }
+}
+
+/// Plans the fold of those `bodies` that two sites can add. Its base has `base_count` submissions, and ends with `pending`.
+fn plan_work(
+    round: &Round,
+    queue: &AcceptanceQueue,
+    (base_count, pending): (u32, &[SubmissionId]),
+    bodies: &[&Attempt],
+    mut selection: AdderSelection<'_>,
+) -> Option<(FoldPlan, Decisions)> {
+    // A fold holds a prefix of the acceptances, so it needs all that its base lacks.
+    let mut adders = (round.ledger.list_accepted(base_count as usize))
+        .map(|attempt| selection.select_adders(queue.list_holders(attempt)))
+        .collect::<Option<Vec<_>>>()?;
+    if round.phase == Phase::Open {
+        selection.max_read_count = compute_max_read_count(get_sum_length(round));
+    }
+    let candidates: BTreeMap<_, _> = (bodies.iter())
+        .filter_map(|it| Some((it.id, selection.select_adders(queue.list_holders(it))?)))
+        .collect();
+    let decisions = queue.create_decisions(candidates.keys().copied());
+    adders.extend(decisions.submissions.iter().map(|id| candidates[id]));
+    let plan = FoldPlan {
+        accepted_count: round.ledger.get_accepted_count(),
+        pending: [pending, &decisions.submissions].concat(),
+        adders,
+        hedge_delay: Duration::ZERO,
+    };
+    (!plan.adders.is_empty()).then_some((plan, decisions))
 }
 
 fn get_sum_length(round: &Round) -> usize {

@@ -74,6 +74,7 @@ impl World {
         if (self.banks[index].start_at.take_if(|time| *time <= now)).is_some() {
             self.start_upload(index);
         }
+        self.poll_outcome(index);
         let bank = &mut self.banks[index];
         let is_dead = bank.is_dead(self.body_bytes);
         let Some(upload) = bank.upload.as_mut().filter(|_| !is_dead) else {
@@ -95,6 +96,23 @@ impl World {
                 self.banks[index].start_at = Some(now + RETRY_DELAY);
             }
             UploadStep::Wait(_) => {}
+        }
+    }
+
+    /// A bank whose body is stored polls for its outcome, and uploads again if the answer asks for that.
+    fn poll_outcome(&mut self, index: usize) {
+        let bank = &mut self.banks[index];
+        if bank.upload.is_some()
+            || bank.start_at.is_some()
+            || self.now < bank.active_at + STALL_TIMEOUT
+        {
+            return;
+        }
+        bank.active_at = self.now;
+        let id = bank.id;
+        if self.needs_upload(id) {
+            self.report.repeated_upload_count += 1;
+            self.start_upload(index);
         }
     }
 

@@ -10,10 +10,19 @@ use crate::{
     world::{End, World},
 };
 
+/// The folds at the coordinators, by the leader's term and its id. They run until a request or the log cancels them.
 #[derive(Default)]
-pub struct Folds {
-    pub scheduler: FoldScheduler,
-    running: BTreeMap<u64, RunningFold>,
+pub struct FoldJobs {
+    running: BTreeMap<(u32, u64), RunningFold>,
+    /// The bytes that each fold has moved between nodes.
+    moved_bytes: BTreeMap<(u32, u64), f64>,
+    logged_bytes: f64,
+}
+
+impl FoldJobs {
+    pub fn compute_work_ratio(&self) -> f64 {
+        self.moved_bytes.values().sum::<f64>() / self.logged_bytes
+    }
 }
 
 struct RunningFold {
@@ -73,21 +82,21 @@ impl World {
                 },
             }
         };
-        let parts = self.leader.folds.running.values().flat_map(|it| &it.parts);
+        let parts = self.fold_jobs.running.values().flat_map(|it| &it.parts);
         parts.map(create_flow).collect()
     }
 
     /// `shares` are the bytes that the flows of [`Self::list_fold_flows`] have moved.
     pub fn step_fold(&mut self, shares: &[f64]) {
-        let (mut running, mut shares) = (
-            std::mem::take(&mut self.leader.folds.running),
-            shares.iter(),
-        );
+        let (mut running, mut shares) =
+            (std::mem::take(&mut self.fold_jobs.running), shares.iter());
         let mut events = Vec::new();
-        for (&id, fold) in &mut running {
+        for (&(term, id), fold) in &mut running {
             for (part, bytes) in fold.parts.iter_mut().zip(&mut shares) {
                 part.remaining_bytes -= bytes;
-                *fold.received_bytes.entry(part.to).or_default() += bytes;
+                let moved_bytes = bytes * f64::from(part.from != part.to);
+                *fold.received_bytes.entry(part.to).or_default() += moved_bytes;
+                *self.fold_jobs.moved_bytes.entry((term, id)).or_default() += moved_bytes;
             }
             for index in 0..fold.parts.len() {
                 let part = &fold.parts[index];
@@ -96,14 +105,20 @@ impl World {
                     fold.parts[index].start_at = delay.map(|delay| self.now + delay);
                 }
             }
-            events.extend(self.collect_replies(fold).map(|outcome| (id, outcome)));
+            if term == self.leader.term && self.leader.scheduler.is_running(id) {
+                events.extend(self.collect_replies(fold).map(|outcome| (id, outcome)));
+            }
         }
-        self.leader.folds.running = running;
+        let checked_count = self.cluster.get_round().count_checked();
+        running.retain(|_, it| {
+            it.plan.count_participants() > checked_count
+                && !it.plan.has_superseded_base(checked_count)
+        });
+        self.fold_jobs.running = running;
         for (id, outcome) in events {
-            self.report.failed_fold_count += u32::from(!matches!(outcome, FoldOutcome::Stored(_)));
             self.step_scheduler(Some((id, FoldEvent::Replied(outcome))));
         }
-        let is_due = (self.leader.folds.scheduler.get_wake_time()).is_some_and(|it| it <= self.now);
+        let is_due = (self.leader.scheduler.get_wake_time()).is_some_and(|it| it <= self.now);
         if is_due || (self.now.as_millis()).is_multiple_of(HEARTBEAT_INTERVAL.as_millis()) {
             self.step_scheduler(None);
         }
@@ -124,13 +139,10 @@ impl World {
             } else {
                 let calls =
                     (fold.list_open()).filter(|it| it.stage == Stage::Fetch && it.to == node);
-                let received = (
-                    *fold.received_bytes.get(&node).unwrap_or(&0.0) as u64,
-                    delay,
-                );
-                let registry = &self.cluster.state.registry;
-                let late_nodes = select_late_nodes(calls.map(|it| it.from), received, registry);
-                (!self.nodes[&node].is_dead).then_some(FoldReply::Running { late_nodes })
+                let received_bytes = *fold.received_bytes.get(&node).unwrap_or(&0.0) as u64;
+                let reply =
+                    FoldReply::from_progress(calls.map(|it| it.from), received_bytes, delay);
+                (!self.nodes[&node].is_dead).then_some(reply)
             };
             outcome = fold.tally.record_reply(member, reply);
         }
@@ -142,15 +154,14 @@ impl World {
 
     fn step_scheduler(&mut self, event: Option<(u64, FoldEvent)>) {
         let (health, round) = (self.build_health(), self.cluster.get_round());
-        let (number, folds) = (round.get_number(), &mut self.leader.folds);
+        let number = round.get_number();
         let inputs = FoldInputs {
             health: &health,
             registry: &self.cluster.state.registry,
             queue: &self.leader.queue,
             audit_failure_count: None,
         };
-        let actions = folds.scheduler.step(round, inputs, event, self.now);
-        (folds.running).retain(|&id, _| folds.scheduler.is_running(id));
+        let actions = self.leader.scheduler.step(round, inputs, event, self.now);
         for action in actions {
             match action {
                 FoldAction::Start(id, plan) => self.start_fold(id, plan),
@@ -166,6 +177,9 @@ impl World {
                 true => FoldEvent::Committed,
                 false => FoldEvent::CommitFailed,
             };
+            let jobs = &mut world.fold_jobs;
+            let moved_bytes = jobs.moved_bytes.get(&(world.leader.term, id));
+            jobs.logged_bytes += moved_bytes.unwrap_or(&0.0) * f64::from(is_committed);
             world.step_scheduler(Some((id, event)));
         });
     }
@@ -220,12 +234,23 @@ impl World {
         });
         let fold = RunningFold {
             checked: describe_fold(state, &plan, create_blob(&id)),
-            tally: FoldTally::new(round.committee.clone()),
+            tally: FoldTally::new(round.committee.clone(), state.registry.clone()),
             plan,
             polled_at: self.now,
             received_bytes: BTreeMap::new(),
             parts: parts.collect(),
         };
-        self.leader.folds.running.insert(id, fold);
+        let base_count = fold.plan.count_base_participants();
+        let running = &mut self.fold_jobs.running;
+        // The request names the plans that the leader has given up.
+        let (term, scheduler) = (self.leader.term, &self.leader.scheduler);
+        running.retain(|&key, _| {
+            key.0 == term && (scheduler.is_running(key.1) || scheduler.is_stored(key.1))
+        });
+        let rivals = running.values().filter(|it| {
+            it.plan.count_base_participants() == base_count && it.list_open().next().is_some()
+        });
+        self.report.max_rival_count = self.report.max_rival_count.max(rivals.count());
+        running.insert((self.leader.term, id), fold);
     }
 }

@@ -7,11 +7,11 @@
 use std::{collections::BTreeMap, rc::Rc, sync::Arc, time::Duration};
 
 use proofgate_core::{
-    closing::*, decision::*, detector::*, flow::PartnerLoad, state::*, timeouts::*, *,
+    closing::*, decision::*, detector::*, flow::PartnerLoad, folding::FoldScheduler, state::*,
+    timeouts::*, *,
 };
 
 use crate::{
-    folds::Folds,
     resources::Kind,
     scenario::SITE_COUNT,
     support::{driver::create_health, proofs::sign_verdicts, *},
@@ -55,7 +55,7 @@ pub struct Leader {
     driver: RoundDriver,
     handover: Handover,
     pub queue: AcceptanceQueue,
-    pub folds: Folds,
+    pub scheduler: FoldScheduler,
 }
 
 impl View {
@@ -125,7 +125,7 @@ impl Leader {
             driver: RoundDriver::new(Duration::ZERO),
             handover: Handover::default(),
             queue: AcceptanceQueue::default(),
-            folds: Folds::default(),
+            scheduler: FoldScheduler::default(),
         }
     }
 }
@@ -232,7 +232,7 @@ impl World {
 
     fn build_view(&self) -> View {
         let (leader, registry) = (&self.leader, &self.cluster.state.registry);
-        let unreadable = Vec::from_iter(leader.folds.scheduler.list_unreadable_holders());
+        let unreadable = leader.scheduler.get_unreadable_holders();
         let observations = leader.heartbeats.iter().map(|(&node, heartbeat)| {
             let faults = [
                 heartbeat.is_disk_slow.then_some(Cause::SlowDisk),
@@ -283,6 +283,21 @@ impl World {
             own.bank_polls = leader.polled_at.iter().map(to_poll).collect();
         }
         health
+    }
+
+    /// Returns whether the coordinators ask for the body of `id` again, which was stored.
+    pub fn needs_upload(&self, id: SubmissionId) -> bool {
+        let (round, leader) = (self.cluster.get_round(), &self.leader);
+        let get_silence = |node| self.now - leader.heartbeats[&node].received_at;
+        (round.ledger.find_attempt(id)).is_some_and(|attempt| {
+            attempt.status == AttemptStatus::Pending
+                && !attempt.holders.is_empty()
+                && round.needs_upload(
+                    attempt,
+                    get_silence,
+                    leader.scheduler.get_unreadable_holders(),
+                )
+        })
     }
 
     /// Returns the time until a majority has answered `leader`, each after `sync_count` syncs.

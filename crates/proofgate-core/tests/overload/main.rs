@@ -8,6 +8,7 @@ mod banks;
 mod detector;
 mod folds;
 mod leader;
+mod limits;
 mod link_tests;
 mod nodes;
 mod resources;
@@ -34,6 +35,7 @@ fn run_scenario(scenario: &Scenario) -> Report {
         report.is_sealed && report.false_refusal_count == 0,
         "a live bank is refused"
     );
+    assert!(report.max_rival_count <= 1, "a fold has several rivals");
     report
 }
 

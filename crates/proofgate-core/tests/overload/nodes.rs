@@ -139,6 +139,12 @@ impl World {
         }
     }
 
+    /// Returns the number of whole bodies on all nodes.
+    pub fn count_copies(&self) -> usize {
+        let bodies = self.nodes.values().flat_map(|node| node.bodies.values());
+        bodies.filter(|it| it.bytes >= self.body_bytes).count()
+    }
+
     pub fn takes_body(&self, (bank, node): (usize, Principal), has_alternative: bool) -> bool {
         let state = &self.nodes[&node];
         state.bodies.contains_key(&bank)

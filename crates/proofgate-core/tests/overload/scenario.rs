@@ -21,6 +21,8 @@ pub struct Scenario {
     pub coordinator_cpu_share: f64,
     /// The bytes per second of each machine's inbound link, outbound link, CPU and disk.
     pub rates: [f64; 4],
+    /// The rates of the links of the last coordinators, if they differ from `rates`.
+    pub coordinator_link_rates: Vec<f64>,
     /// The time that a verifier takes for one proof.
     pub verification_time: Duration,
     pub dimension: u64,
@@ -78,7 +80,14 @@ pub struct Report {
     /// The live banks that are not in the sum.
     pub false_refusal_count: usize,
     pub election_count: u32,
-    pub failed_fold_count: u32,
+    /// The uploads that the service has requested after it had stored their bodies.
+    pub repeated_upload_count: u32,
+    /// The copies of bodies that the nodes have stored, divided by those that the live banks need.
+    pub copy_ratio: f64,
+    /// The bytes that all folds have moved between nodes, divided by those of the logged ones.
+    pub fold_work_ratio: f64,
+    /// The most further folds that have run on the base of another.
+    pub max_rival_count: usize,
     /// The sums and bodies that folds have moved between sites, divided by the number of banks.
     pub fold_traffic_ratio: f64,
     /// The copies of bodies that coordinators have stored.
@@ -95,6 +104,7 @@ impl Scenario {
             shares_machines: false,
             coordinator_cpu_share: 0.0,
             rates: [10_000.0 * MBIT, 10_000.0 * MBIT, 400.0 * MIB, 1_000.0 * MIB],
+            coordinator_link_rates: Vec::new(),
             verification_time: Duration::from_millis(5),
             dimension: 500_000,
             bank_count: 120,

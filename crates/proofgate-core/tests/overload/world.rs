@@ -12,11 +12,12 @@ use rand::{SeedableRng, rngs::StdRng};
 
 use crate::{
     banks::Bank,
+    folds::FoldJobs,
     leader::{Leader, View},
     link_tests::LinkTest,
     nodes::{Node, Transfer},
     resources::{KINDS, Kind, Resources, STEP},
-    scenario::{Fault, Report, SITE_COUNT, Scenario},
+    scenario::{Fault, LINK, Report, SITE_COUNT, Scenario},
     support::{cluster::Cluster, *},
 };
 
@@ -49,6 +50,7 @@ pub struct World {
     pub link_tests: Vec<LinkTest>,
     pub banks: Vec<Bank>,
     pub leader: Leader,
+    pub fold_jobs: FoldJobs,
     pub report: Report,
 }
 
@@ -109,6 +111,7 @@ impl World {
             link_tests: Vec::new(),
             banks: Bank::draw_banks(&scenario, cluster.get_round(), &mut rng),
             leader: Leader::new(view.clone()),
+            fold_jobs: FoldJobs::default(),
             report: Report::default(),
             cluster,
             scenario,
@@ -116,6 +119,13 @@ impl World {
         for machine in (first_machine..).take(SITE_COUNT as usize) {
             let factor = 1.0 - world.scenario.coordinator_cpu_share;
             world.resources.scale_rate(machine, Kind::Cpu, factor);
+        }
+        let machines = (first_machine..first_machine + SITE_COUNT as usize).rev();
+        for (machine, rate) in machines.zip(&world.scenario.coordinator_link_rates) {
+            for &kind in LINK {
+                let factor = rate / world.resources.get_rate(machine, kind);
+                world.resources.scale_rate(machine, kind, factor);
+            }
         }
         match world.scenario.fault {
             Some(Fault::SiteLostInBurst) => {
@@ -209,6 +219,8 @@ impl World {
             turnaround_s: (self.now - scenario.get_deadline()).as_secs_f64(),
             efficiency: floor.div_duration_f64(self.now - burst_start),
             sent_ratio: live.iter().map(|it| it.sent_bytes).sum::<f64>() / needed_bytes,
+            copy_ratio: self.count_copies() as f64 / (2 * live.len()) as f64,
+            fold_work_ratio: self.fold_jobs.compute_work_ratio(),
             false_refusal_count: live.iter().filter(is_left_out).count(),
             ..self.report
         }

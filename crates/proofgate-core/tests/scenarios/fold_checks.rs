@@ -5,7 +5,6 @@ use std::sync::Arc;
 use proofgate_core::{folding::*, state::*, *};
 
 use crate::{
-    assert_matches,
     closing::start_cluster,
     folding::Scenario,
     support::{folds::*, *},
@@ -54,6 +53,18 @@ fn plan_is_refused_unless_two_sites_add_each_body_of_a_sequence_that_extends_the
 }
 
 #[test]
+fn revoked_node_is_no_second_site() {
+    let mut scenario = Scenario::start();
+    let plan = scenario.start_fold().plan;
+    let revocation = Operation::Revoke(get_ingest(2));
+    scenario.cluster.operate(revocation).unwrap();
+    assert_eq!(
+        derive_work(&scenario.cluster.state, &plan).err(),
+        Some(PlanError::RevokedAdder(get_ingest(2)))
+    );
+}
+
+#[test]
 fn receipts_need_a_synced_fold_that_a_majority_has_signed_for_these_acceptances() {
     let mut scenario = Scenario::start();
     let plan = scenario.start_fold().plan;
@@ -84,15 +95,63 @@ fn receipts_need_a_synced_fold_that_a_majority_has_signed_for_these_acceptances(
     assert_eq!(may_sign(None), [false; 3]);
 }
 
+/// Ingest nodes 1 to 3 are at different sites.
+fn create_tally(member_count: u32) -> FoldTally {
+    let chain = create_consortium(member_count).to_chain().unwrap();
+    let registry = start_cluster(20_000).state.registry;
+    FoldTally::new(Arc::new(chain.get_latest().clone()), registry)
+}
+
+fn report_running(late_ids: &[u32], is_receiving: bool) -> Option<FoldReply> {
+    Some(FoldReply::Running {
+        late_nodes: late_ids.iter().copied().map(get_ingest).collect(),
+        is_receiving,
+    })
+}
+
+#[test]
+fn late_fold_is_overdue_only_if_one_site_delays_it_or_nothing_arrives_for_long() {
+    // The nodes that each member waits for, whether bytes arrive, and the first poll at which the fold is overdue.
+    let cases: [(&[&[u32]], _, _); 6] = [
+        // Every coordinator's link is full. Those of the pair's sites wait only for their own site.
+        (&[&[1], &[2], &[1, 2], &[1, 2]], true, None),
+        (&[&[1, 2], &[1, 2], &[1, 2], &[1, 2]], false, Some(16)),
+        (&[&[1], &[], &[1], &[1]], true, Some(1)),
+        (&[&[1], &[], &[]], false, None),
+        // One member's link is full, or its site's node withholds bytes and sends pings.
+        (&[&[1], &[], &[], &[1, 2]], true, Some(16)),
+        // The coordinators of the slow site are late for all sites.
+        (&[&[1, 2], &[1, 2], &[], &[], &[1], &[1]], true, Some(1)),
+    ];
+    for (awaited, is_receiving, expected) in cases {
+        let mut tally = create_tally(awaited.len() as u32);
+        let is_overdue = |_: &u32| {
+            let record = |(id, ids): (_, &&[u32])| {
+                tally.record_reply(CoordinatorId(id), report_running(ids, is_receiving))
+            };
+            (1..).zip(awaited).filter_map(record).count() > 0
+        };
+        assert_eq!((1..100).find(is_overdue), expected, "{awaited:?}");
+    }
+}
+
+#[test]
+fn failed_polls_discard_no_fold() {
+    let mut tally = create_tally(4);
+    let replies = [
+        (4, None),
+        (2, report_running(&[], true)),
+        (3, report_running(&[], true)),
+        (1, report_running(&[1], false)),
+        (2, None),
+        (2, None),
+    ];
+    let outcomes = replies.map(|(id, reply)| tally.record_reply(CoordinatorId(id), reply));
+    assert!(!(outcomes.iter()).any(|it| matches!(it, Some(FoldOutcome::Failed(_)))));
+}
+
 #[test]
 fn one_coordinator_can_neither_fail_a_fold_nor_choose_the_blame() {
-    let committee = Arc::new(
-        create_consortium(4)
-            .to_chain()
-            .unwrap()
-            .get_latest()
-            .clone(),
-    );
     let announcement = start_cluster(20_000)
         .get_round()
         .announcement
@@ -109,6 +168,7 @@ fn one_coordinator_can_neither_fail_a_fold_nor_choose_the_blame() {
     let [victim, culprit] = [1, 2].map(get_ingest);
     let report_late = |node| FoldReply::Running {
         late_nodes: vec![node; 3],
+        is_receiving: false,
     };
     let lies = [
         FoldReply::Failed(FoldError::Holder(victim)),
@@ -117,15 +177,17 @@ fn one_coordinator_can_neither_fail_a_fold_nor_choose_the_blame() {
         sign_fold(CoordinatorId(2), describe("sum")),
     ];
     for lie in lies {
-        let mut tally = FoldTally::new(committee.clone());
+        let mut tally = create_tally(4);
         let mut record = |id, reply| tally.record_reply(CoordinatorId(id), Some(reply));
         assert_eq!(record(1, lie), None);
         record(2, report_late(culprit));
-        let expected = FoldOutcome::Overdue(vec![FoldError::Holder(culprit)]);
-        assert_eq!(record(3, report_late(culprit)), Some(expected));
+        record(3, report_late(culprit));
+        let expected = FoldOutcome::Overdue([culprit].into());
+        assert_eq!(record(4, report_late(culprit)), Some(expected));
         let outcomes =
             [2, 3, 4].map(|id| record(id, sign_fold(CoordinatorId(id), describe("sum"))));
-        assert_matches!(&outcomes, [_, None, Some(FoldOutcome::Stored(_))]);
+        let is_stored = |it| matches!(it, Some(FoldOutcome::Stored(_)));
+        assert_eq!(outcomes.map(is_stored), [false, false, true]);
     }
 }
 

@@ -175,7 +175,7 @@ impl Scenario {
             }
             for (fold, started_at) in folds.clone() {
                 let holders = fold.describe().2.into_iter().map(get_ingest);
-                let overdue = FoldOutcome::Overdue(holders.map(FoldError::Holder).collect());
+                let overdue = FoldOutcome::Overdue(holders.collect());
                 match now - started_at {
                     _ if !self.scheduler.is_running(fold.id) => {}
                     age if age >= duration => _ = self.complete_fold(&fold, "slow"),
@@ -183,6 +183,9 @@ impl Scenario {
                     _ => folds.extend(self.reply(&fold, overdue).map(|it| (it, now))),
                 }
             }
+            let running = folds.iter().filter(|it| self.scheduler.is_running(it.0.id));
+            assert!(running.count() <= 2, "a fold has several rivals");
+            assert_eq!(self.scheduler.get_unreadable_holders(), &BTreeSet::new());
         }
         (self.leader.now, folds.len())
     }
@@ -251,8 +254,10 @@ fn only_the_final_fold_starts_beside_a_late_one() {
 
 #[test]
 fn holder_that_fails_is_late_or_goes_silent_is_replaced_by_a_reader_of_its_partner() {
-    let errors = vec![FoldError::Holder(get_ingest(1))];
-    let outcomes = [FoldOutcome::Failed, FoldOutcome::Overdue].map(|it| Some(it(errors.clone())));
+    let outcomes = [
+        Some(FoldOutcome::Failed(vec![FoldError::Holder(get_ingest(1))])),
+        Some(FoldOutcome::Overdue([get_ingest(1)].into())),
+    ];
     for outcome in outcomes.into_iter().chain([None]) {
         let mut scenario = Scenario::start();
         let first = scenario.start_fold();
@@ -505,6 +510,33 @@ fn silent_holders_are_tried_one_at_a_time() {
         fold = scenario.fail_fold(&fold, FoldError::Holder(get_ingest(holder)));
     }
     assert_eq!(fold.plan.pending, [reachable]);
+}
+
+/// Both holders send heartbeats, and the bank has left.
+#[test]
+fn body_is_missing_once_direct_reads_from_each_holder_have_failed() {
+    let (mut scenario, _) = Scenario::start_folded();
+    let id = scenario.verify_body(2, [1, 2]);
+    let first = scenario.start_fold();
+    let overdue = FoldOutcome::Overdue([1, 2].map(get_ingest).into());
+    let mut fold = (scenario.reply(&first, overdue)).unwrap_or_else(|| scenario.start_fold());
+    for holder in [1, 2] {
+        let round = scenario.cluster.get_round();
+        let attempt = round.ledger.find_attempt(id);
+        let holders = scenario.scheduler.get_unreadable_holders();
+        assert!(!round.needs_upload(attempt.unwrap(), |_| Duration::ZERO, holders));
+        assert!((fold.plan.list_adders()).all(|it| it.source == Some(get_ingest(holder))));
+        fold = scenario.fail_fold(&fold, FoldError::Unreadable(get_ingest(holder)));
+    }
+    scenario.leader.health.unreadable_holders = scenario.scheduler.get_unreadable_holders().clone();
+    scenario.leader.run_for(&mut scenario.cluster, 40_000);
+    assert_matches!(scenario.get_status(id), AttemptStatus::Refused(_));
+    scenario.step(None);
+    assert_eq!(scenario.cluster.get_round().phase, Phase::Sealed);
+    assert_eq!(
+        scenario.scheduler.get_unreadable_holders(),
+        &BTreeSet::new()
+    );
 }
 
 #[test]

@@ -100,15 +100,17 @@ impl World {
 
     /// Returns `None` while the base has not been computed.
     fn compute_fold(&mut self, round: &Round, plan: &Arc<FoldPlan>) -> Option<FoldOutcome> {
-        let work = derive_work(&self.head, plan).expect("the leader's plan is valid");
+        let work = match derive_work(&self.head, plan) {
+            Err(PlanError::RevokedAdder(node)) => {
+                return Some(FoldOutcome::Failed(vec![FoldError::Holder(node)]));
+            }
+            work => work.expect("the leader's plan is valid"),
+        };
         let nodes = Vec::from_iter(plan.collect_nodes());
         let [first, second] = [(); 2].map(|()| *nodes.choose(&mut self.rng).unwrap());
         if self.rng.random_bool(self.rates.overload) {
             let (event, outcome) = match self.rng.random_range(0..3) {
-                0 => (
-                    "fold overdue",
-                    FoldOutcome::Overdue(vec![FoldError::Holder(first)]),
-                ),
+                0 => ("fold overdue", FoldOutcome::Overdue([first].into())),
                 1 => (
                     "sums differ",
                     FoldOutcome::Failed(vec![FoldError::Mismatch(first, second)]),

@@ -28,6 +28,7 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         nodes: nodes.into_iter().map(create_node).collect(),
         unlisted_silence: Duration::MAX,
         can_store_bodies: true,
+        unreadable_holders: Default::default(),
     }
 }
 

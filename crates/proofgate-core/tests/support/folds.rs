@@ -7,7 +7,11 @@ use super::sign_as;
 /// Returns the work that a coordinator with `state` derives from `plan`.
 pub fn derive_work(state: &ClusterState, plan: &FoldPlan) -> Result<FoldWork, PlanError> {
     let round = state.round.as_ref().unwrap();
-    plan.derive_work(round, &state.registry, &state.derive_current_classes())
+    plan.derive_work(
+        round,
+        (&state.registry, &state.roster.exclusions),
+        &state.derive_current_classes(),
+    )
 }
 
 /// Returns the statement that `masked_sum` is the fold of `plan`.
@@ -29,7 +33,7 @@ pub fn sign_fold(member: CoordinatorId, checked: CheckedFold) -> FoldReply {
 
 /// Returns the outcome once the first members of the committee of `round` have signed `checked`.
 pub fn store_fold(round: &Round, checked: CheckedFold) -> FoldOutcome {
-    let mut tally = FoldTally::new(round.committee.clone());
+    let mut tally = FoldTally::new(round.committee.clone(), Default::default());
     (round.committee.members.iter())
         .find_map(|it| tally.record_reply(it.id, Some(sign_fold(it.id, checked))))
         .unwrap()

@@ -37,7 +37,7 @@ pub(super) struct FoldFiles {
     /// The checked fold whose copy has failed last.
     missing: watch::Sender<Option<CheckedFold>>,
     /// The latest checked fold of the log that is on this disk. The signer signs no receipt beyond it.
-    pub synced: watch::Sender<Option<CheckedFold>>,
+    synced: watch::Sender<Option<CheckedFold>>,
 }
 
 struct KnownFold {
@@ -100,6 +100,22 @@ impl FoldFiles {
             .subscribe()
             .wait_for(|known| known.iter().any(is_synced)))
         .await;
+    }
+
+    /// Lets the signer sign the receipts of `checked`, which is then not deleted as abandoned. Returns false if its
+    /// deletion has been decided already.
+    pub fn mark_synced(&self, round: u64, checked: Option<CheckedFold>) -> bool {
+        let retention = self.retention.lock();
+        let is_kept = checked.is_none_or(|it| {
+            retention.has_fold(StoredFold {
+                round,
+                fold: it.fold,
+            })
+        });
+        if is_kept {
+            self.synced.send_replace(checked);
+        }
+        is_kept
     }
 
     /// Syncs a fold that a majority has signed, from this disk or from another coordinator's.
@@ -240,7 +256,13 @@ impl FoldFiles {
             candidates.retain(|it| !kept.contains(&it.fold.masked_sum));
         }
         let logged = find_logged();
-        let abandoned = (self.retention.lock()).take_abandoned(next, &candidates, logged);
+        let abandoned = {
+            // `mark_synced` holds the same lock.
+            let mut retention = self.retention.lock();
+            let synced = self.synced.borrow().map(|it| it.fold.masked_sum);
+            candidates.retain(|it| Some(it.fold.masked_sum) != synced);
+            retention.take_abandoned(next, &candidates, logged)
+        };
         self.delete_folds(abandoned).await;
         Ok(())
     }
@@ -263,6 +285,7 @@ impl FoldFiles {
 
     async fn delete_folds(&self, folds: Vec<StoredFold>) {
         for indexed in folds {
+            failpoint::wait_while_armed("fold_delete").await;
             let sum = indexed.fold.masked_sum;
             (self.known).send_modify(|known| known.retain(|it| it.checked.fold != indexed.fold));
             // A fold of a forged body can also equal a later fold, or a result of an earlier round.

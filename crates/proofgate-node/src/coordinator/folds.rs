@@ -9,9 +9,9 @@ use futures::{
 use parking_lot::Mutex;
 use proofgate_core::{
     Digest, Participants, Signed, Statement, WeightClasses,
-    folding::{FoldError, FoldReply, select_late_nodes},
+    folding::{FoldError, FoldReply, PlanError},
     state::{CheckedFold, ClusterState, Fold, Round},
-    timeouts::{NODE_LOST_TIMEOUT, QUIET_POLL_INTERVAL, RETRY_DELAY},
+    timeouts::{CALL_TIMEOUT, NODE_LOST_TIMEOUT, QUIET_POLL_INTERVAL, RETRY_DELAY},
 };
 use proofgate_proof::Aggregate;
 use proofgate_transport::{Peer, Status};
@@ -29,8 +29,8 @@ use crate::{
     view::is_up,
 };
 
-/// Above the leader's pipeline and its stragglers. Beyond it, the job that was requested longest ago is cancelled.
-const MAX_JOB_COUNT: usize = 12;
+/// Above an honest leader's pipeline and its stragglers. Beyond it, the job that was requested longest ago is cancelled.
+pub(super) const MAX_JOB_COUNT: usize = 12;
 
 pub(super) struct FoldRunner {
     node: Arc<Node>,
@@ -119,12 +119,12 @@ impl FoldRunner {
         let (calls, reply) = self.join_job(request);
         let (_, initial_bytes) = client.get_byte_counts();
         Ok(timeout(hedge_delay, reply).await.unwrap_or_else(|_| {
-            let unanswered = calls.list_nodes(hedge_delay / 2).into_iter();
-            let received = (client.get_byte_counts().1 - initial_bytes, hedge_delay);
-            let registry = &self.replica.applied.read().registry;
-            FoldReply::Running {
-                late_nodes: select_late_nodes(unanswered, received, registry),
-            }
+            let received_bytes = client.get_byte_counts().1 - initial_bytes;
+            FoldReply::from_progress(
+                calls.list_nodes(hedge_delay / 2),
+                received_bytes,
+                hedge_delay,
+            )
         }))
     }
 
@@ -134,6 +134,7 @@ impl FoldRunner {
         request: ComputeFold,
     ) -> (Arc<OpenCalls>, Shared<BoxFuture<'static, FoldReply>>) {
         let mut jobs = self.jobs.lock();
+        jobs.retain(|job| !request.cancelled_nonces.contains(&job.request.nonce));
         let index = jobs.iter().position(|job| {
             job.request.nonce == request.nonce && job.request.plan.has_same_work(&request.plan)
         });
@@ -192,12 +193,16 @@ impl FoldRunner {
                     .filter(|it| it.get_id() == request.round);
                 let round = round.ok_or(FoldError::NoMajority)?;
                 let classes = self.get_classes(&state, round);
-                let work = request.plan.derive_work(round, &state.registry, &classes);
+                let nodes = (&*state.registry, &state.roster.exclusions);
+                let work = request.plan.derive_work(round, nodes, &classes);
                 (state.registry.clone(), round.to_context().parameters, work)
             };
             let work = work.map_err(|error| {
                 tracing::warn!(round = request.round.number, %error, "refused a fold");
-                FoldError::NoMajority
+                match error {
+                    PlanError::RevokedAdder(node) => FoldError::Holder(node),
+                    _ => FoldError::NoMajority,
+                }
             })?;
             let computation = FoldComputation {
                 node: &self.node,
@@ -213,6 +218,11 @@ impl FoldRunner {
             );
             let base = base.map(|base| base.transpose().map(Option::unwrap_or_default));
             let encoded = computation.compute_blob(base).await?;
+            // An adder may have answered after its revocation.
+            if let Some(node) = (request.plan).find_revoked_adder(&applied.read().roster.exclusions)
+            {
+                return Err(FoldError::Holder(node));
+            }
             // A bank that colludes with the leader chooses these bytes. Deleting them must not delete a result.
             if Participants::decode(&encoded).is_ok()
                 || Aggregate::decode(&parameters, &encoded).is_ok()
@@ -254,14 +264,22 @@ impl FoldRunner {
                 |state: &_| Some(get_latest(state)).filter(|&it| Some(it) != followed);
             let (round, checked) = applied.wait_for_ledger(find_change).await;
             let position = (round, checked.map_or(0, |it| it.fold.participant_count));
+            // A rival of the logged fold may be reading many bodies from other sites.
+            self.jobs.lock().retain(|job| {
+                let (job_round, count) = job.get_position();
+                job_round != round
+                    || count <= position.1
+                    || !job.request.plan.has_superseded_base(position.1)
+            });
             let is_same = |job: &&Job| {
                 job.get_position() == position && job.reply.clone().now_or_never().is_none()
             };
             let own_delay =
                 (self.jobs.lock().iter().find(is_same)).map(|it| it.request.plan.hedge_delay);
             if let Some(checked) = checked {
+                // The leader chooses the hedge delay, and may lie.
                 let own = timeout(
-                    own_delay.unwrap_or_default(),
+                    own_delay.unwrap_or_default().min(CALL_TIMEOUT),
                     self.files.wait_until_synced(checked),
                 );
                 if own.await.is_err() {
@@ -283,12 +301,11 @@ impl FoldRunner {
                     continue;
                 }
             }
-            // A job that builds on an earlier fold has lost to this one, and may be reading many bodies from other sites.
-            self.jobs.lock().retain(|job| {
-                let base_count = job.request.plan.count_base_participants();
-                job.get_position() > position && !(1..position.1).contains(&base_count)
-            });
-            self.files.synced.send_replace(checked);
+            if !self.files.mark_synced(round, checked) {
+                sleep(RETRY_DELAY).await;
+                continue;
+            }
+            self.jobs.lock().retain(|job| job.get_position() > position);
             followed = Some((round, checked));
         }
     }

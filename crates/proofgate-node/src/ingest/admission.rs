@@ -7,7 +7,6 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
 use proofgate_core::{
-    detector::{Cause, Health},
     state::{Attempt, AttemptStatus, ClusterState, Holder, Round},
     timeouts::{RETRY_DELAY, STATE_LAG_TIMEOUT},
 };
@@ -28,13 +27,8 @@ const HEDGE_DELAY: Duration = Duration::from_millis(300);
 
 /// Returns whether the round needs the body of `attempt` from its bank: no node that is up can serve it.
 pub(crate) fn needs_upload(round: &Round, attempt: &Attempt, view: &View) -> bool {
-    let is_unusable = |node| {
-        view.is_abandoned(node)
-            || view.get_capabilities(node).serving == Health::Down(Cause::UnreadableBodies)
-    };
-    round.is_deciding()
-        && !round.is_folded(attempt)
-        && (attempt.holders.iter()).all(|holder| is_unusable(holder.node))
+    let unreadable_holders = &view.get_task(round.get_id().task).unreadable_holders;
+    round.needs_upload(attempt, |node| view.get_silence(node), unreadable_holders)
 }
 
 /// Checks `request` against the log of `replica`, and waits briefly for a header that it lacks.

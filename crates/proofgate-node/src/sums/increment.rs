@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use super::{
     messages::{BodySource, ComputeFold, FoldJob, ReduceRange},
-    ranges::{RANGE_BYTES, count_bytes, list_terms, split_blocks},
+    ranges::{RANGE_BYTES, count_bytes, list_terms, retry_once, split_blocks},
 };
 use crate::node::{Node, run_computation};
 
@@ -213,10 +213,14 @@ impl FoldComputation<'_> {
             blocks,
             is_hashed,
         };
-        let response = self.node.sum_client.call(reducer, request, Duration::MAX);
+        let response =
+            retry_once(|| (self.node.sum_client).call(reducer, request.clone(), Duration::MAX));
         (response.await.unwrap_or(Err(reducer.principal)))
             .map(|bytes| (reducer.principal, bytes))
-            .map_err(|accused| FoldError::Holder(job.assign_blame(reducer.principal, accused)))
+            .map_err(|accused| match job.has_source(accused) {
+                true => FoldError::Unreadable(accused),
+                false => FoldError::Holder(job.assign_blame(reducer.principal, accused)),
+            })
     }
 }
 

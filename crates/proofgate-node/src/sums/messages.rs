@@ -19,6 +19,8 @@ pub struct ComputeFold {
     pub plan: Arc<FoldPlan>,
     /// Its adders and sources.
     pub nodes: Vec<Endpoint>,
+    /// The nonces of the latest plans that the leader has given up.
+    pub cancelled_nonces: Vec<u64>,
 }
 
 /// The bodies that some nodes of one site add.
@@ -63,11 +65,15 @@ impl FoldJob {
         Multiplier::from_weight(self.weights.get(&bank).copied().unwrap_or(1))
     }
 
+    /// Returns whether an adder of this job reads a body from `node`.
+    pub(super) fn has_source(&self, node: Principal) -> bool {
+        (self.sources.values()).any(|source| source.holder.principal == node)
+    }
+
     /// Returns the node to blame if `reporter` says that `accused` has failed. It can accuse only those that it calls.
     pub(super) fn assign_blame(&self, reporter: Principal, accused: Principal) -> Principal {
-        let sources = self.sources.values().map(|source| &source.holder);
-        let mut nodes = self.shares.iter().map(|(node, _)| node).chain(sources);
-        match nodes.any(|node| node.principal == accused) {
+        let is_adder = (self.shares.iter()).any(|(node, _)| node.principal == accused);
+        match is_adder || self.has_source(accused) {
             true => accused,
             false => reporter,
         }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use proofgate_core::Principal;
 use proofgate_proof::{PackedTerm, Parameters};
-use proofgate_transport::Status;
+use proofgate_transport::{Status, is_connection_failure};
 
 /// A shorter range costs more in calls than it saves in traffic; a longer one delays the pipeline.
 pub(super) const RANGE_BYTES: Range<usize> = 256 << 10..1 << 20;
@@ -37,6 +37,16 @@ pub(crate) fn check_blocks(parameters: &Parameters, blocks: &Range<usize>) -> Re
             parameters.get_block_count()
         ))
     })
+}
+
+/// Runs `call` for one range, and again if its connection fails, which would otherwise discard all ranges of a fold.
+pub(super) async fn retry_once<T, F: Future<Output = Result<T, Status>>>(
+    call: impl Fn() -> F,
+) -> Result<T, Status> {
+    match call().await {
+        Err(status) if is_connection_failure(&status) => call().await,
+        result => result,
+    }
 }
 
 /// Lists the encoded ranges of `parts`, each of which is with its sender, as the terms of a sum.

@@ -5,14 +5,14 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::future::{BoxFuture, try_join_all};
 use proofgate_core::{
-    Digest, Principal, SubmissionId, protobuf::Message, timeouts::NODE_DOWN_TIMEOUT,
+    Digest, Principal, SubmissionId, protobuf::Message, timeouts::SUM_WINDOW_BYTES,
 };
 use proofgate_proof::{Parameters, sum_terms};
 use proofgate_transport::{Endpoint, Peer, Status};
 
 use super::{
     messages::{FoldJob, ReduceRange, SumRange},
-    ranges::{check_blocks, count_bytes, list_terms},
+    ranges::{check_blocks, count_bytes, list_terms, retry_once},
     shared_work::{PartResult, SharedWork},
 };
 use crate::{
@@ -20,6 +20,9 @@ use crate::{
     node::{Node, run_computation},
     schema,
 };
+
+/// The coordinators of a majority are about one window apart, and a later one copies the logged fold.
+const MAX_CACHED_BYTES: usize = 2 * SUM_WINDOW_BYTES;
 
 /// Answers a [`SumRange`] on this node.
 pub(crate) type LocalHolder = Box<
@@ -43,7 +46,7 @@ impl Reducer {
             node,
             leader_connection,
             local_holder,
-            reductions: SharedWork::new(NODE_DOWN_TIMEOUT, usize::MAX),
+            reductions: SharedWork::new(MAX_CACHED_BYTES),
         })
     }
 
@@ -84,7 +87,10 @@ impl Reducer {
             };
             let part = match adder.principal == self.node.principal {
                 true => (self.local_holder)(request).await,
-                false => (self.node.sum_client.call(adder, request, Duration::MAX)).await,
+                false => {
+                    let client = &self.node.sum_client;
+                    retry_once(|| client.call(adder, request.clone(), Duration::MAX)).await
+                }
             };
             let part = part.unwrap_or_else(|status| {
                 tracing::warn!(%adder, cause = status.message(), "cannot fetch a share of a fold");

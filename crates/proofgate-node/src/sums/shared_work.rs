@@ -1,97 +1,114 @@
-//! Runs one computation for all requests that are equal.
+//! Runs one computation for all requests that are equal, and keeps its result for later ones.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared},
+    future::{BoxFuture, WeakShared},
 };
 use parking_lot::Mutex;
 use proofgate_core::{Digest, Principal};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
+
+/// A result that nobody has requested for this long is dropped, so that an idle node holds none.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A result counts as at least this many bytes, which also limits the number of errors.
+const MIN_RESULT_BYTES: usize = 64 << 10;
 
 /// An encoded sum, or the node that has failed.
 pub(super) type PartResult = Result<Bytes, Principal>;
 
-struct Entry {
-    work: Shared<BoxFuture<'static, PartResult>>,
-    /// When a caller last came, or was seen waiting.
-    used_at: Instant,
-}
-
-impl Entry {
-    fn is_awaited(&self) -> bool {
-        self.work.strong_count() > Some(1)
-    }
+#[derive(Default)]
+struct State {
+    running: HashMap<Digest, WeakShared<BoxFuture<'static, PartResult>>>,
+    /// Each with the time of its latest request.
+    results: HashMap<Digest, (PartResult, Instant)>,
+    has_sweeper: bool,
 }
 
 /// The computations by the digests of their requests.
 #[derive(Clone)]
 pub(super) struct SharedWork {
-    entries: Arc<Mutex<HashMap<Digest, Entry>>>,
-    idle_timeout: Duration,
-    max_count: usize,
+    state: Arc<Mutex<State>>,
+    max_cached_bytes: usize,
 }
 
 impl SharedWork {
-    /// A computation that no caller awaits, ended or not, is dropped after one or two `idle_timeout`s, or for a new one beyond `max_count`.
-    pub fn new(idle_timeout: Duration, max_count: usize) -> Self {
+    /// Beyond `max_cached_bytes`, the results that were requested longest ago are dropped, except for the last one.
+    pub fn new(max_cached_bytes: usize) -> Self {
         Self {
-            entries: Arc::default(),
-            idle_timeout,
-            max_count,
+            state: Arc::default(),
+            max_cached_bytes,
         }
     }
 
-    /// Returns the result of the computation with `key`, which is `work` unless there is one.
+    /// Returns the result of the computation with `key`, which is `work` unless there is one. A computation is
+    /// cancelled with its last caller.
     pub async fn join_work(
         &self,
         key: Digest,
         work: impl Future<Output = PartResult> + Send + 'static,
     ) -> PartResult {
+        let cache = self.clone();
+        let work = work.inspect(move |result| cache.insert_result(key, result.clone()));
+        let work = work.boxed().shared();
         let shared = {
-            let (mut entries, used_at) = (self.entries.lock(), Instant::now());
-            while entries.len() >= self.max_count
-                && !entries.contains_key(&key)
-                && let idle = entries.iter().filter(|it| !it.1.is_awaited())
-                && let Some((&oldest, _)) = idle.min_by_key(|it| it.1.used_at)
-            {
-                entries.remove(&oldest);
+            let mut state = self.state.lock();
+            if let Some((result, used_at)) = state.results.get_mut(&key) {
+                *used_at = Instant::now();
+                return result.clone();
             }
-            let entry = entries.entry(key).or_insert_with(|| {
-                tokio::spawn(self.clone().drop_when_unused(key));
-                let work = work.boxed().shared();
-                Entry { work, used_at }
-            });
-            entry.used_at = used_at;
-            entry.work.clone()
+            state.running.retain(|_, it| it.upgrade().is_some());
+            let running = state.running.get(&key).and_then(WeakShared::upgrade);
+            running.unwrap_or_else(|| {
+                state.running.extend(work.downgrade().map(|it| (key, it)));
+                work
+            })
         };
         shared.await
     }
 
-    async fn drop_when_unused(self, key: Digest) {
-        let mut checked_at = Instant::now();
+    fn insert_result(&self, key: Digest, result: PartResult) {
+        let count_bytes = |it: &PartResult| it.as_ref().map_or(0, Bytes::len).max(MIN_RESULT_BYTES);
+        let mut state = self.state.lock();
+        let cached_bytes: usize = state.results.values().map(|it| count_bytes(&it.0)).sum();
+        let mut byte_count = cached_bytes + count_bytes(&result);
+        while byte_count > self.max_cached_bytes
+            && let Some((&oldest, (evicted, _))) = state.results.iter().min_by_key(|it| it.1.1)
+        {
+            byte_count -= count_bytes(evicted);
+            state.results.remove(&oldest);
+        }
+        state.results.insert(key, (result, Instant::now()));
+        if !std::mem::replace(&mut state.has_sweeper, true) {
+            tokio::spawn(self.clone().drop_idle_results());
+        }
+    }
+
+    async fn drop_idle_results(self) {
         loop {
-            sleep(self.idle_timeout).await;
-            let (mut entries, now) = (self.entries.lock(), Instant::now());
-            match entries.get_mut(&key) {
-                Some(entry) if entry.is_awaited() => entry.used_at = now,
-                Some(entry) if entry.used_at >= checked_at => {}
-                _ => return drop(entries.remove(&key)),
-            }
-            checked_at = now;
+            let oldest = {
+                let mut state = self.state.lock();
+                state.results.retain(|_, it| it.1.elapsed() < IDLE_TIMEOUT);
+                state.has_sweeper = !state.results.is_empty();
+                state.results.values().map(|it| it.1).min()
+            };
+            let Some(used_at) = oldest else { return };
+            sleep_until(used_at + IDLE_TIMEOUT).await;
         }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::{sleep, timeout};
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
     async fn result_is_kept_until_it_is_idle_or_the_oldest_of_too_many() {
-        let work = SharedWork::new(Duration::from_secs(30), 2);
+        let work = SharedWork::new(2 * MIN_RESULT_BYTES);
         // The pause before each call, its key, and the index of the call whose result it gets.
         let calls = [
             (0, 1, 0),
@@ -108,5 +125,24 @@ mod tests {
             let result = work.join_work(Digest([key; 32]), async move { Ok(vec![index].into()) });
             assert_eq!(result.await, Ok(vec![expected].into()));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn computation_is_cancelled_with_its_last_caller() {
+        let (work, token) = (SharedWork::new(0), Arc::new(()));
+        let call = |seconds| {
+            let held = token.clone();
+            let computation = std::future::pending().inspect(move |_| drop(held));
+            timeout(
+                Duration::from_secs(seconds),
+                work.join_work(Digest::default(), computation),
+            )
+        };
+        let check = async {
+            sleep(Duration::from_secs(2)).await;
+            assert_eq!(Arc::strong_count(&token), 2);
+        };
+        _ = tokio::join!(call(1), call(3), check);
+        assert_eq!(Arc::strong_count(&token), 1);
     }
 }

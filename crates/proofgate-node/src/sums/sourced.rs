@@ -1,42 +1,57 @@
 //! Adds the bodies that this node does not hold. The commitments authenticate them, so their holder need not be honest.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use proofgate_core::{Body, Digest, RoundId, SubmissionId, protobuf::Message};
+use proofgate_core::{
+    Body, Digest, RoundId, SubmissionId, protobuf::Message, timeouts::CALL_TIMEOUT,
+};
 use proofgate_proof::{MaskedSum, Parameters};
 use proofgate_transport::{Client, Status};
+use tokio::sync::Semaphore;
 
 use super::{
     BodySource, FoldJob,
+    ranges::retry_once,
     shared_work::{PartResult, SharedWork},
 };
 use crate::{node::run_computation, rpc::ReadBody, schema};
 
 /// The bodies in memory at once, and the ranges of each that are requested at once.
 const CONCURRENT_READ_COUNT: usize = 4;
-/// A coordinator requests the later ranges of a large sum only once the slowest adder has returned the first ones.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_SUM_COUNT: usize = 8;
+/// The memory of the sums in progress, and that of the finished ones. A single sum may exceed it.
+const MEMORY_LIMIT_BYTES: usize = 256 << 20;
 
 pub(crate) struct SourcedSums {
     client: Client,
     sums: SharedWork,
+    /// One permit for each byte.
+    memory: Arc<Semaphore>,
 }
 
 impl SourcedSums {
     pub fn new(client: Client) -> Self {
         Self {
             client,
-            sums: SharedWork::new(IDLE_TIMEOUT, MAX_SUM_COUNT),
+            sums: SharedWork::new(MEMORY_LIMIT_BYTES),
+            memory: Semaphore::new(MEMORY_LIMIT_BYTES).into(),
         }
     }
 
     /// Returns the encoded sum of the bodies of `job` that have a source. All ranges of a job share one pass.
     pub async fn compute_sum(&self, parameters: Parameters, job: &Arc<FoldJob>) -> PartResult {
         let key = Digest::compute(&schema::FoldJob::encode_value(job));
-        let work = add_bodies(self.client.clone(), parameters, job.clone());
+        // Each read holds one update, and the sum and its encoding take about three.
+        let update_count = job.sources.len().min(CONCURRENT_READ_COUNT) + 3;
+        let byte_count = update_count * parameters.get_masked_update_len();
+        let permits =
+            (self.memory.clone()).acquire_many_owned(byte_count.min(MEMORY_LIMIT_BYTES) as u32);
+        let sum = add_bodies(self.client.clone(), parameters, job.clone());
+        let work = async move {
+            let _permits = permits.await;
+            sum.await
+        };
         self.sums.join_work(key, work).await
     }
 }
@@ -67,6 +82,7 @@ async fn add_bodies(client: Client, parameters: Parameters, job: Arc<FoldJob>) -
     Ok(run_computation(length, move || Bytes::from(sum.encode())).await)
 }
 
+/// Fails if the holder sends nothing for `CALL_TIMEOUT`, which is the only way in which time makes a holder unreadable.
 async fn read_masked_update(
     client: &Client,
     parameters: Parameters,
@@ -80,12 +96,19 @@ async fn read_masked_update(
             submission,
             offset: offset as u64,
         };
-        client.call(&source.holder, request, Duration::MAX)
+        retry_once(move || client.call_bulk(&source.holder, request.clone(), CALL_TIMEOUT))
     });
-    let ranges: Vec<Bytes> = calls.buffered(CONCURRENT_READ_COUNT).try_collect().await?;
+    let append = async |mut update: Vec<u8>, range: Bytes| {
+        update.extend_from_slice(&range);
+        Ok(update)
+    };
+    let update = Vec::with_capacity(bytes.len());
+    let update = (calls
+        .buffered(CONCURRENT_READ_COUNT)
+        .try_fold(update, append))
+    .await?;
     let expected = source.digest;
     run_computation(bytes.len(), move || {
-        let update = ranges.concat();
         (Digest::compute(&update) == expected)
             .then_some(update)
             .ok_or_else(|| Status::data_loss("the masked update is not the committed one"))

@@ -367,11 +367,13 @@ async fn fold_without_uploads(fault: HolderFault) {
 }
 
 #[tokio::test]
-async fn banks_upload_again_if_their_holders_send_heartbeats_but_no_sums() {
+async fn bodies_are_read_directly_if_their_holders_send_heartbeats_but_no_sums() {
     let cluster = Cluster::start(Setup::new(4, 3)).await;
     let round = cluster.open_round().await;
     let honest = round.verify_unfolded().await;
     cluster.arm_failpoint("ingest", "sum_requested", "fail");
+    // No body is copied or uploaded again.
+    cluster.arm_failpoint(ANY_NODE, "body_write", "fail");
     cluster.disarm_failpoint(ANY_NODE, "fold");
     round.expect_receipts(&honest).await;
     round.finish().await;

@@ -179,6 +179,7 @@ async fn only_the_leader_requests_a_fold_and_only_of_the_banks_of_the_round() {
                     hedge_delay: Duration::from_secs(30),
                 }),
                 nodes: nodes.to_vec(),
+                cancelled_nonces: Vec::new(),
             };
             let client = cluster.open_node_client(coordinators[sender_index]);
             let response = client

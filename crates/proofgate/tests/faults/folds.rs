@@ -32,6 +32,16 @@ pub async fn request_fold(
     bodies: &[&Proven],
     hedge_delay: Duration,
 ) -> FoldReply {
+    let request = create_request((cluster, round), adders, bodies, hedge_delay);
+    send_request(cluster, target, request).await
+}
+
+fn create_request(
+    (cluster, round): (&Cluster, &Round<'_>),
+    adders: [Principal; 2],
+    bodies: &[&Proven],
+    hedge_delay: Duration,
+) -> ComputeFold {
     let [first, second] = adders.map(|node| Adder {
         node,
         source: Some(adders[0]).filter(|&holder| holder != node),
@@ -39,7 +49,7 @@ pub async fn request_fold(
     let ids = bodies
         .iter()
         .map(|it| it.submission.header.statement.compute_id());
-    let request = ComputeFold {
+    ComputeFold {
         round: round.id,
         nonce: rand::random(),
         min_log_index: 0,
@@ -50,7 +60,11 @@ pub async fn request_fold(
             hedge_delay,
         }),
         nodes: adders.map(|node| cluster.get_endpoint(node)).into(),
-    };
+        cancelled_nonces: Vec::new(),
+    }
+}
+
+async fn send_request(cluster: &Cluster, target: Principal, request: ComputeFold) -> FoldReply {
     wait_for("the reply to a fold", async || {
         let client = cluster.open_node_client(cluster.wait_for_leader().await);
         let endpoint = cluster.get_endpoint(target);
@@ -346,7 +360,7 @@ async fn coordinator_names_a_holder_whose_read_hangs_and_keeps_12_jobs() {
         let is_hung = async || cluster.has_fired(holder, "sum_read");
         wait_until("a hung read", is_hung).await;
         let replies = join_all((0..job_count).map(|_| request(Duration::from_secs(2)))).await;
-        let is_named = |it: &_| matches!(it, FoldReply::Running { late_nodes } if late_nodes.contains(&holder));
+        let is_named = |it: &_| matches!(it, FoldReply::Running { late_nodes, .. } if late_nodes.contains(&holder));
         assert!(replies.iter().all(is_named), "{replies:?}");
     };
     let mut first = pin!(request(Duration::MAX));
@@ -357,6 +371,94 @@ async fn coordinator_names_a_holder_whose_read_hangs_and_keeps_12_jobs() {
     request_running(1).await;
     let reply = run_with_timeout("the end of the first job", first).await;
     assert_eq!(reply, FoldReply::Failed(FoldError::NoMajority));
+}
+
+#[tokio::test]
+async fn coordinator_cancels_the_job_that_the_leader_has_given_up() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let round = cluster.open_round().await;
+    let (honest, nodes) = (round.prove_honest(), cluster.list_leader_first().await);
+    let (holder, target) = (nodes[1], nodes[2]);
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    cluster.arm_failpoint(holder, "sum_requested", "fail");
+    round.store_body_at(&honest[0], holder).await;
+    cluster.wait_until_caught_up(target).await;
+    let [first, mut rival] = [Duration::MAX, Duration::ZERO]
+        .map(|delay| create_request((&cluster, &round), [holder, target], &[&honest[0]], delay));
+    rival.cancelled_nonces.push(first.nonce);
+    let replace = async {
+        cluster.wait_for_failpoint(holder, "sum_requested").await;
+        send_request(&cluster, target, rival).await
+    };
+    let (reply, _) = tokio::join!(send_request(&cluster, target, first), replace);
+    assert_eq!(reply, FoldReply::Failed(FoldError::NoMajority));
+}
+
+/// The leader gives a follower a plan that never ends, with an unlimited hedge delay, and logs another as long.
+#[tokio::test]
+async fn hedge_delay_of_a_lying_leader_blocks_no_receipt() {
+    let cluster = Cluster::start(Setup::new(3, 3)).await;
+    // The first round may begin before the ingest nodes are up.
+    cluster.run_round().await;
+    let round = cluster.open_round().await;
+    let (honest, nodes) = (round.prove_honest(), cluster.list_leader_first().await);
+    round.verify_without_fold(&honest[..1]).await;
+    let follower = nodes[1];
+    cluster.wait_until_caught_up(follower).await;
+    cluster.arm_failpoint("coordinator", "sum_requested", "fail");
+    let (call, bodies) = ((follower, [nodes[0], follower]), [&honest[0]]);
+    tokio::select! {
+        reply = request_fold((&cluster, &round), call, &bodies, Duration::MAX) => panic!("{reply:?}"),
+        _ = cluster.wait_for_failpoint("coordinator", "sum_requested") => {}
+    }
+    // The follower misses the logged fold, and a receipt needs its signature.
+    cluster.arm_failpoint(follower, "blob_write", "fail");
+    cluster.arm_failpoint(nodes[2], "sign_receipts", "fail");
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    wait_for_fold(&cluster, 1).await;
+    cluster.wait_for_failpoint(follower, "blob_write").await;
+    cluster.disarm_failpoint(follower, "blob_write");
+    round.expect_receipts(&honest[..1]).await;
+}
+
+/// The leader logs a fold just after its further requests have made a follower choose that fold for deletion.
+#[tokio::test]
+async fn fold_that_is_logged_during_its_deletion_is_copied_again() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let round = cluster.open_round().await;
+    let (honest, nodes) = (round.prove_honest(), cluster.list_leader_first().await);
+    let follower = nodes[2];
+    let has_logged_fold = async || {
+        let entries = std::fs::read_dir(cluster.get_data_path(follower).join("blobs")).unwrap();
+        (entries.map(|entry| entry.unwrap().file_name()))
+            .any(|name| name.to_string_lossy().starts_with(".fold-1-1-"))
+    };
+    cluster.arm_failpoint(ANY_NODE, "accept", "fail");
+    cluster.arm_failpoint(follower, "fold_stored", "fail");
+    round.store_bodies(&honest[..1]).await;
+    cluster.wait_for_failpoint(ANY_NODE, "accept").await;
+    cluster.wait_for_failpoint(follower, "fold_stored").await;
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    for proven in &honest[1..] {
+        round.store_body_at(proven, nodes[0]).await;
+    }
+    cluster.wait_until_caught_up(follower).await;
+    cluster.arm_failpoint(follower, "fold_delete", "fail");
+    let request_others = async {
+        for other in &honest[2..5] {
+            let (call, bodies) = ((follower, [nodes[0], nodes[1]]), [&honest[1], other]);
+            request_fold((&cluster, &round), call, &bodies, Duration::MAX).await;
+        }
+    };
+    let log_fold = async {
+        cluster.wait_for_failpoint(follower, "fold_delete").await;
+        cluster.disarm_failpoint(ANY_NODE, "accept");
+        wait_for_fold(&cluster, 1).await;
+        cluster.wait_until_caught_up(follower).await;
+        cluster.disarm_failpoint(follower, "fold_delete");
+    };
+    tokio::join!(request_others, log_fold);
+    wait_until("a copy of the logged fold", has_logged_fold).await;
 }
 
 #[tokio::test]

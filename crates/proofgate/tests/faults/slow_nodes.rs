@@ -67,6 +67,25 @@ async fn thin_link_is_found_at_the_first_upload_to_another_node() {
     cluster.assert_no_exits();
 }
 
+/// The fold of one body takes over 6 s on each coordinator's link, which is ten times its hedge delay.
+#[tokio::test]
+async fn slow_fold_on_thin_links_of_all_coordinators_causes_no_upload() {
+    let cluster = start_cluster(BODY_DIMENSION).await;
+    cluster.open_round().await;
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    let release_fold = async {
+        cluster.wait_for_failpoint(ANY_NODE, "fold").await;
+        for coordinator in cluster.list_coordinators() {
+            cluster.nodes.throttle_node(coordinator, Some(2.5));
+        }
+        cluster.arm_failpoint(ANY_NODE, "body_stored", "fail");
+        cluster.disarm_failpoint(ANY_NODE, "fold");
+    };
+    tokio::join!(submit_update(&cluster), release_fold);
+    assert!(!cluster.has_fired(ANY_NODE, "body_stored"));
+    cluster.assert_no_exits();
+}
+
 async fn list_upload_targets(cluster: &Cluster) -> Vec<Principal> {
     let info = cluster.get_session(1).get_round().await.unwrap();
     Vec::from_iter(info.upload_targets.iter().map(|it| it.principal))

@@ -70,6 +70,7 @@ impl Leadership {
                 pool: pool.clone(),
                 leaders: Arc::clone(&leaders),
                 waits: Mutex::default(),
+                failed_sources: Mutex::default(),
                 verification,
             });
             (leader.leaders.write()).insert(leader.get_task_id(), Arc::downgrade(&leader));

@@ -1,9 +1,6 @@
 //! The nodes that the leader hears from, and the view that it sends back.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use proofgate_core::{
     MAX_TASK_COUNT, Principal, Role, TaskId,
@@ -35,8 +32,6 @@ pub(super) struct Pool {
     /// A coordinator appears once for itself and once, as a verifier, for its fallback verifier.
     pub(super) nodes: BTreeMap<(Principal, Kind), (Instant, Heartbeat)>,
     pub(super) replication_targets: ReplicationTargets,
-    /// The holders from which the folds of the current round keep failing.
-    pub(super) unreadable_holders: BTreeSet<Principal>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,7 +91,6 @@ impl Pool {
                 .map_or(Capabilities::UNKNOWN, |it| view.get_capabilities(it)),
             nodes: nodes.collect(),
             replication_targets: ReplicationTargets::default(),
-            unreadable_holders: BTreeSet::new(),
         }
     }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, convert::Infallible, sync::Arc};
 use futures::{
     FutureExt, Stream, StreamExt,
     future::{OptionFuture, ready},
-    stream::{self, SelectAll, abortable},
+    stream::{self, AbortHandle, SelectAll, abortable},
 };
 use proofgate_core::{
     Member,
@@ -20,7 +20,7 @@ use proofgate_proto::get_endpoint;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Leader;
-use crate::{failpoint, sums::ComputeFold};
+use crate::{coordinator::folds::MAX_JOB_COUNT, failpoint, sums::ComputeFold};
 
 impl Leader {
     pub(super) async fn seal_rounds(self: Arc<Self>) -> Infallible {
@@ -28,7 +28,7 @@ impl Leader {
             let find_number = |state: &ClusterState| state.round.as_ref().map(Round::get_number);
             let number = self.coordinator.applied.wait_for(find_number).await;
             self.seal_round(number).await;
-            self.pool.lock().unreadable_holders.clear();
+            self.failed_sources.lock().clear();
         }
     }
 
@@ -41,7 +41,7 @@ impl Leader {
         let (mut events, mut event, mut handles) = (SelectAll::new(), None, BTreeMap::new());
         // The coordinators may still be at work on the fold of an earlier leader.
         let mut inherited = self.coordinator.folds.list_requests(number);
-        let mut nonces = BTreeMap::new();
+        let (mut nonces, mut cancelled_nonces) = (BTreeMap::new(), Vec::new());
         loop {
             let (health, failures) = (self.build_health(), *audit_failures.borrow_and_update());
             let registry = applied.read().registry.clone();
@@ -68,6 +68,8 @@ impl Leader {
                     {
                         nonces.insert(id, request.nonce);
                         actions.push(FoldAction::Start(id, plan));
+                    } else if request.plan.count_participants() > round.count_checked() {
+                        cancelled_nonces.push(request.nonce);
                     }
                 }
                 actions.extend(scheduler.step(round, inputs, event.take(), now));
@@ -76,13 +78,20 @@ impl Leader {
             let Some((actions, trigger)) = applied.inspect_round(number, step) else {
                 return;
             };
-            self.pool.lock().unreadable_holders = scheduler.list_unreadable_holders().collect();
+            (self.failed_sources.lock()).clone_from(scheduler.get_unreadable_holders());
+            let ended = handles.extract_if(.., |&id, _| !scheduler.is_running(id));
+            for (id, (handle, nonce)) in ended {
+                AbortHandle::abort(&handle);
+                cancelled_nonces.extend((!scheduler.is_stored(id)).then_some(nonce));
+            }
+            cancelled_nonces.drain(..cancelled_nonces.len().saturating_sub(MAX_JOB_COUNT));
             for action in actions {
                 events.push(match action {
                     FoldAction::Start(id, plan) => {
                         let nonce = nonces.remove(&id).unwrap_or_else(rand::random);
-                        let (outcomes, handle) = abortable(self.run_fold(number, nonce, plan));
-                        handles.insert(id, handle);
+                        let nonces = (nonce, cancelled_nonces.clone());
+                        let (outcomes, handle) = abortable(self.run_fold(number, nonces, plan));
+                        handles.insert(id, (handle, nonce));
                         outcomes.map(move |it| (id, FoldEvent::Replied(it))).boxed()
                     }
                     FoldAction::Commit(id, commands) => {
@@ -91,8 +100,6 @@ impl Leader {
                     }
                 });
             }
-            let ended = handles.extract_if(.., |&id, _| !scheduler.is_running(id));
-            ended.for_each(|(_, handle)| handle.abort());
             let find_change = |state: &ClusterState| {
                 let round = state.round.as_ref();
                 let round = round.filter(|round| round.get_number() == number);
@@ -137,7 +144,7 @@ impl Leader {
     fn run_fold(
         &self,
         round: u64,
-        nonce: u64,
+        (nonce, cancelled_nonces): (u64, Vec<u64>),
         plan: Arc<FoldPlan>,
     ) -> impl Stream<Item = FoldOutcome> + Send {
         let (applied, view, start) = (&self.coordinator.applied, self.build_view(), Instant::now());
@@ -151,13 +158,15 @@ impl Leader {
             nodes: (nodes.into_iter())
                 .filter_map(|node| Some(view.find_ingest(node)?.endpoint.clone()))
                 .collect(),
+            cancelled_nonces,
         };
         let committee = Arc::new(applied.read().committees.get_latest().clone());
         let replies = committee.members.iter().map(|member| {
             let (id, replies) = (member.id, self.poll_member(member, request.clone()));
             replies.map(move |reply| (id, reply)).boxed()
         });
-        let (replies, mut tally) = (stream::select_all(replies), FoldTally::new(committee));
+        let replies = stream::select_all(replies);
+        let mut tally = FoldTally::new(committee, view.registry);
         let outcomes = replies.filter_map(move |(id, reply)| ready(tally.record_reply(id, reply)));
         let outcomes = failpoint::wait_while_armed("fold").map(|()| outcomes);
         outcomes.flatten_stream().inspect(move |outcome| {

@@ -1,13 +1,13 @@
 //! The leader's state, and the components that it uses.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
 };
 
 use parking_lot::{Mutex, RwLock};
 use proofgate_core::{
-    CoordinatorId, SubmissionId, TaskId,
+    CoordinatorId, Principal, SubmissionId, TaskId,
     clone_detector::CloneDetector,
     closing::RoundWait,
     state::{Attempt, AttemptStatus, Command, Round, RoundCommand},
@@ -93,6 +93,8 @@ pub(super) struct Leader {
     pub(super) leaders: Arc<RwLock<BTreeMap<TaskId, Weak<Leader>>>>,
     /// What the closed round waits for.
     pub(super) waits: Mutex<Vec<RoundWait>>,
+    /// The holders from which the folds of the current round cannot read bodies.
+    pub(super) failed_sources: Mutex<BTreeSet<Principal>>,
     pub(super) verification: Verification,
 }
 
@@ -112,6 +114,18 @@ impl Leader {
     pub(super) fn get_task_leader(&self, task: TaskId) -> Result<Arc<Self>, Status> {
         (self.leaders.read().get(&task).and_then(Weak::upgrade))
             .ok_or_else(|| to_retry(format!("the leader has no task {task:.8} yet")))
+    }
+
+    /// Lists the holders from which the folds or the verifiers of this task cannot read bodies.
+    pub(super) fn list_unreadable_holders(&self) -> BTreeSet<Principal> {
+        let now = self.verification.started_at.elapsed();
+        let unverified = self
+            .verification
+            .queue
+            .lock()
+            .1
+            .list_unreadable_holders(now);
+        &unverified | &self.failed_sources.lock()
     }
 
     /// Returns the attempt with `id` if it needs verdicts: it is pending, and does not wait for a fold.

@@ -1,9 +1,12 @@
 //! Builds the view that the leader sends with each heartbeat's answer.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use proofgate_core::{
-    Role,
+    Principal, Role,
     closing::{ClusterHealth, RoundWait},
     detector::{Cause, Observation, assess_nodes},
     state::ClusterState,
@@ -25,7 +28,10 @@ use crate::{
 /// The blobs of a task's latest two or three rounds. The list goes to every node with every view.
 const MAX_LISTED_BLOB_COUNT: usize = 12;
 
-fn describe_task(state: &ClusterState, waits: Vec<RoundWait>) -> TaskView {
+fn describe_task(
+    state: &ClusterState,
+    (waits, unreadable_holders): (Vec<RoundWait>, BTreeSet<Principal>),
+) -> TaskView {
     let round = state.round.as_ref();
     let settings = round.map_or(&state.settings, |round| &round.settings);
     let inherited_count = match state.is_default_task() {
@@ -47,6 +53,7 @@ fn describe_task(state: &ClusterState, waits: Vec<RoundWait>) -> TaskView {
             false => Vec::from_iter(state.list_public_blobs().take(MAX_LISTED_BLOB_COUNT)),
         },
         waits,
+        unreadable_holders,
     }
 }
 
@@ -56,15 +63,13 @@ impl Leader {
         let leaders = self.list_leaders();
         let needs_further_verifiers =
             (leaders.iter()).any(|it| it.verification.needs_further_verifiers());
-        let unverified_holders = Vec::from_iter(leaders.iter().flat_map(|leader| {
-            let now = leader.verification.started_at.elapsed();
-            (leader.verification.queue.lock().1).list_unreadable_holders(now)
+        let mut waits = BTreeMap::from_iter(leaders.iter().map(|it| {
+            let unreadable_holders = it.list_unreadable_holders();
+            (
+                it.get_task_id(),
+                (it.waits.lock().clone(), unreadable_holders),
+            )
         }));
-        let mut waits = BTreeMap::from_iter(
-            leaders
-                .iter()
-                .map(|it| (it.get_task_id(), it.waits.lock().clone())),
-        );
         let mut pool = self.pool.lock();
         let replicating_disks =
             (self.coordinator.replica).list_replicating_disks(&mut pool.replication_targets);
@@ -119,7 +124,7 @@ impl Leader {
                 .and_then(|it| it.raft_id)
                 .filter(|_| node.role == Role::Coordinator);
             let is_unreadable =
-                pool.unreadable_holders.contains(&node) || unverified_holders.contains(&node);
+                (view.tasks.values()).any(|it| it.unreadable_holders.contains(&node));
             let faults = [
                 (
                     Cause::Drained,
@@ -247,6 +252,7 @@ impl Leader {
             nodes: listed.collect(),
             unlisted_silence: pool.started_at.elapsed(),
             can_store_bodies: view.can_store_bodies(self.get_task_id()),
+            unreadable_holders: view.get_task(self.get_task_id()).unreadable_holders.clone(),
         }
     }
 }
