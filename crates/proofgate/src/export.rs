@@ -14,7 +14,7 @@ mod trees;
 mod verify;
 mod writer;
 
-pub use cluster::export_cluster;
+pub use cluster::{MAX_PASS_COUNT, export_cluster};
 pub use layout::ExportDirectory;
 pub use models::ExportedModels;
 pub use outdated::list_outdated_tasks;

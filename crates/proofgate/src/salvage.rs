@@ -123,6 +123,10 @@ impl SalvageOptions {
             consortium.task.is_none() || chain.find_task().is_some(),
             "no directory has the orders up to the creation of the task"
         );
+        let mut lasting =
+            writer.list_lasting_gaps(salvage.state.certificates.len(), chain.get_orders());
+        lasting.retain(|gap| !gaps.contains(gap));
+        gaps.extend(lasting);
         // A log also holds orders that were refused.
         let missing = chain.describe_missing_tasks(&[]);
         tasks.retain(|task| chain.describe_missing_tasks(std::slice::from_ref(task)) != missing);

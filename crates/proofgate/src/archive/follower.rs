@@ -33,7 +33,7 @@ use super::{
     store::Store,
     writer::{ArchiveWriter, follow_orders},
 };
-use crate::{client_options::ClientOptions, output::print_line};
+use crate::{client_options::ClientOptions, export::MAX_PASS_COUNT, output::print_line};
 
 /// The end of a round wakes the follower. An order, or the end of a failure, is noticed within this time.
 const POLL_INTERVAL: Duration = Duration::from_secs(5);
@@ -163,24 +163,54 @@ impl ArchiveOptions {
         Ok(operators)
     }
 
-    /// Updates each task once, and fails if anything is missing.
+    /// Updates each task, and again if an order has outdated it meanwhile. It fails if anything is missing.
     async fn update_tasks(&self, operator: Operator) -> anyhow::Result<()> {
-        let update_task = async |operator| {
-            let mut writer = ArchiveWriter::open(operator, &self.location).await?;
+        let update_task = async |writer: &mut ArchiveWriter| {
             writer.update_archive().await?;
-            print_progress(&writer)?;
-            let unconfirmed = writer.data.quorum_error.as_ref().map(|error| {
-                format!("any later round or order: no majority has confirmed that there is none ({error})")
-            });
-            let gaps = Vec::from_iter(self.list_gaps(&writer).into_iter().chain(unconfirmed));
-            anyhow::Ok((gaps, writer.data.tasks))
+            print_progress(writer)
         };
-        let (mut gaps, tasks) = update_task(operator.clone()).await?;
+        let mut first = ArchiveWriter::open(operator.clone(), &self.location).await?;
+        update_task(&mut first).await?;
+        let (tasks, mut writers, mut gaps) = (first.data.tasks.clone(), vec![first], Vec::new());
         for task in tasks.into_iter().filter(|_| self.client.task.is_none()) {
-            match update_task(operator.to_task(task.clone())?).await {
-                Ok((own, _)) => gaps.extend(own),
+            let add_task = async {
+                let mut writer =
+                    ArchiveWriter::open(operator.to_task(task.clone())?, &self.location).await?;
+                update_task(&mut writer).await.map(|()| writer)
+            };
+            match add_task.await {
+                Ok(writer) => writers.push(writer),
                 Err(error) => gaps.push(format!("the task {}: {error:#}", task.name)),
             }
+        }
+        for pass in 1..=MAX_PASS_COUNT {
+            let chains = writers.iter().map(|it| &it.data.chain);
+            let latest = chains
+                .max_by_key(|it| it.get_recency())
+                .cloned()
+                .unwrap_or_default();
+            for writer in &mut writers {
+                match writer.data.chain.list_missed_orders(&latest).len() {
+                    0 => {}
+                    _ if pass < MAX_PASS_COUNT && writer.data.quorum_error.is_none() => {
+                        update_task(writer).await?
+                    }
+                    count if pass == MAX_PASS_COUNT => {
+                        let name =
+                            get_task_name(&writer.operator).unwrap_or(DEFAULT_TASK_NAME.into());
+                        gaps.push(format!(
+                            "{count} later orders of the task {name}, which another task shows"
+                        ))
+                    }
+                    _ => {}
+                }
+            }
+        }
+        for writer in &writers {
+            gaps.extend(self.list_gaps(writer));
+            gaps.extend(writer.data.quorum_error.as_ref().map(|error| {
+                format!("any later round or order: no majority has confirmed that there is none ({error})")
+            }));
         }
         ensure!(
             gaps.is_empty(),
@@ -192,6 +222,12 @@ impl ArchiveOptions {
 
     /// Follows the task of `operator`, and each further one from its creation on. None waits for another.
     async fn follow_tasks(&self, operator: Operator, metrics: &TaskMetrics) -> anyhow::Result<()> {
+        // A second name for one archive would hold its rounds until the first is retired.
+        let name = match self.location.contains("://") {
+            true => self.location.clone(),
+            false => std::path::absolute(&self.location)?.display().to_string(),
+        };
+        let archive = Digest::compute(name.trim_end_matches('/').as_bytes());
         let follow = async |operator: Operator| {
             let metrics = metrics
                 .0
@@ -201,7 +237,7 @@ impl ArchiveOptions {
                 .clone();
             // Until the archive is read, the coordinators keep all that they have.
             let (sender, receiver) = watch::channel(ReportArchived {
-                archive: Digest::compute(self.location.as_bytes()),
+                archive,
                 archived_round: 0,
                 pending_rounds: Vec::new(),
                 follows_all_tasks: self.client.task.is_none(),

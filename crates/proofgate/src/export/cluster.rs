@@ -15,8 +15,8 @@ use super::{
     writer::{ExportWriter, report_omissions},
 };
 
-/// The parts of an export are read one after another. Those that an order has outdated meanwhile are read again, up to this many times in all.
-const MAX_PASS_COUNT: usize = 8;
+/// The tasks of a backup are read one after another. Those that an order has outdated meanwhile are read again, up to this many times in all.
+pub const MAX_PASS_COUNT: usize = 8;
 
 /// Writes the export of the task of `operator` to `path`, with every further task that it may read if `has_all_tasks`.
 /// `docs/operator-guide.md` lists its files. If anything is missing, it writes all the rest and then fails. Until it has

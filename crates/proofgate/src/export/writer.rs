@@ -123,6 +123,33 @@ impl<'a> ExportWriter<'a> {
         })
     }
 
+    /// Lists the rounds and the orders that the previous export has found to be missing, if one with `round_count`
+    /// and `orders` ends at the same point. The files that have shown them may not be given again.
+    pub fn list_lasting_gaps(
+        &self,
+        round_count: usize,
+        orders: &[Arc<Signed<Order>>],
+    ) -> Vec<String> {
+        let Some(previous) = &self.previous else {
+            return Vec::new();
+        };
+        let is_lasting = |gap: &&String| {
+            let is_of_rounds = gap.starts_with("rounds ") || gap.starts_with("the rounds after ");
+            (is_of_rounds && round_count == previous.certificates.len())
+                || (gap.starts_with("the orders after ")
+                    && orders
+                        .iter()
+                        .map(|it| it.signature)
+                        .eq(self.previous_orders.iter().map(|it| it.signature)))
+        };
+        previous
+            .get_omissions()
+            .iter()
+            .filter(is_lasting)
+            .cloned()
+            .collect()
+    }
+
     /// Returns the statements of the previous export, which the next one keeps.
     pub fn to_transcript(&self) -> Transcript {
         let index = self.previous.as_ref();

@@ -14,7 +14,7 @@ use crate::{
         DIMENSION, assert_contains,
         cluster::{TestCluster, create_settings},
         command::Shell,
-        parse_principal, write_model,
+        parse_principal, wait_until, write_model,
     },
     task_faults::{complete_round, create_task},
 };
@@ -226,6 +226,11 @@ async fn round_that_an_order_or_an_unverified_certificate_shows_is_a_gap() {
     };
     expect_reports("rm certificates/*", "certificate of round 1");
     expect_reports("mkdir certificates/0000000002-0", "certificate of round 2");
+    // A further source that shows no such round does not end the gap.
+    shell.expect_error(
+        &format_audit("salvage --archive archive --output export"),
+        "certificate of round 2",
+    );
 
     complete_round(&wire).await;
     for node in &cluster.list_nodes(Role::Coordinator)[..2] {
@@ -390,4 +395,60 @@ async fn survivor_gives_out_a_task_that_no_earlier_export_has() {
             "cmp {path}/models/0.safetensors ../operator/wire.safetensors"
         ));
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_reads_a_task_again_that_an_order_has_outdated_meanwhile() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let (shell, failpoint) = (
+        &get_shell(&cluster),
+        cluster.get_directory().get_path().join("blob_read"),
+    );
+    create_task(&cluster, "wire").await;
+    for (bank, command) in [
+        (3, UPDATE),
+        (5, "proofgate operator export --output export"),
+    ] {
+        std::fs::write(&failpoint, "fail").unwrap();
+        _ = std::fs::remove_file(failpoint.with_extension("fired"));
+        let mut backup = tokio::process::Command::from(shell.build_command(command));
+        let mut backup = backup.kill_on_drop(true).spawn().unwrap();
+        wait_until("the first download", async || {
+            failpoint.with_extension("fired").exists()
+        })
+        .await;
+        cluster.run_operator(&format!("revoke bank-{bank}"));
+        std::fs::remove_file(&failpoint).unwrap();
+        assert!(backup.wait().await.unwrap().success());
+        if command == UPDATE {
+            shell.run_script("test $(for task in archive/*; do ls $task/orders | wc -l; done | uniq | wc -l) = 1");
+        }
+    }
+    assert!(shell.read_json("cat export/roster.json")["banks"]["5"].is_null());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: an export of a task with fewer files verifies")]
+async fn known_issue_task_cannot_be_replaced_by_an_export_with_the_same_rounds_and_fewer_files() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let (shell, wire) = (&cluster.operator_shell, create_task(&cluster, "wire").await);
+    shell.write_file("brief.toml", "retained_rounds = 1");
+    cluster.run_operator("configure brief.toml --task wire");
+    cluster.run_operator("resume --rounds 2 --task wire");
+    for _ in 0..2 {
+        complete_round(&wire).await;
+        cluster.run_operator("export --output export");
+    }
+    shell.run_script(
+        "test -e export/tasks/wire/audits/1.audit; rm -r export/tasks/wire
+        proofgate operator export --task wire --output export/tasks/wire; test ! -e export/tasks/wire/audits/1.audit",
+    );
+    let output = shell
+        .build_command(&format_audit("verify-export export"))
+        .output()
+        .unwrap();
+    assert!(
+        !output.status.success(),
+        "known issue: an export of a task with fewer files verifies"
+    );
 }

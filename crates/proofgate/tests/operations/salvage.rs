@@ -311,3 +311,63 @@ async fn logs_with_different_damage_give_every_audit_bundle() {
     shell.expect_error(&format!("{SALVAGE} first second"), "the damaged part");
     assert_contains(&shell.run_script(VERIFY), "the audits of 3 of the 3");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: the salvage lacks a revocation without a report")]
+async fn known_issue_salvage_of_a_log_that_is_cut_between_two_records_reports_its_lost_order() {
+    let cluster = TestCluster::start_minimal(create_retaining_settings(12)).await;
+    let (shell, node) = (
+        &cluster.operator_shell,
+        cluster.wait_for_leader().await.unwrap(),
+    );
+    cluster.run_operator("revoke bank-3");
+    let chain = cluster.operator.get_ordered_state().await.unwrap().chain;
+    let signature = chain.get_orders().last().unwrap().signature.to_bytes();
+    cluster.kill_nodes();
+    shell.run_script(&format!(
+        "mkdir cut; cp -r ../nodes/{node}/data/raft ../nodes/{node}/data/blobs cut"
+    ));
+    let path = shell.directory.join("cut/raft/log");
+    let log = fs::read(&path).unwrap();
+    let mut records = list_records(&log).into_iter();
+    let order = records.find(|it| log[it.clone()].windows(64).any(|it| it == signature));
+    fs::write(path, &log[..order.map_or(log.len(), |it| it.start)]).unwrap();
+    let output = shell
+        .build_command(&format!("{SALVAGE} cut"))
+        .output()
+        .unwrap();
+    assert!(
+        !output.status.success(),
+        "known issue: the salvage lacks a revocation without a report"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn conflicting_certificates_leave_an_earlier_export_unchanged() {
+    let cluster = TestCluster::start_minimal(create_retaining_settings(12)).await;
+    let shell = &cluster.operator_shell;
+    // Every coordinator returns to an earlier copy of its disk and its records, and signs round 1 again.
+    cluster.kill_nodes();
+    shell.run_script("cp -a ../nodes earlier");
+    cluster.start().await.unwrap();
+    publish_rounds(&cluster, 1).await;
+    cluster.run_operator("export --output export");
+    cluster.kill_nodes();
+    shell.run_script("cp -a export expected; rm -rf ../nodes/* state; cp -a earlier/* ../nodes");
+    cluster.start().await.unwrap();
+    cluster.hold_clock();
+    shell.run_script("proofgate operator resume --rounds 1");
+    let operator = cluster.open_operator().unwrap();
+    operator.get_session().await_round(1).await.unwrap();
+    shell.run_script("proofgate operator abort 1 --reason fork");
+    operator
+        .get_session()
+        .await_certificate(1, None, None)
+        .await
+        .unwrap();
+    cluster.kill_nodes();
+    let salvage =
+        "proofgate audit salvage --consortium ../consortium.toml --output export ../nodes";
+    shell.expect_error(salvage, "conflicting certificates");
+    shell.run_script("diff -r export expected");
+}
