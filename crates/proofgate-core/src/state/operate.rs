@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     AbortReason, BankId, BankSizes, Digest, Member, ModelState, Principal, PublicKey, Refusal,
-    Role, RoundSettings, Signed, statements::derive_parameters,
+    Role, RoundResult, RoundSettings, Signed, statements::derive_parameters,
 };
 
 /// The log command that carries an order. A stored log replays by the rules of the release that wrote it.
@@ -390,6 +390,32 @@ impl ClusterState {
         }
     }
 
+    /// Returns whether the round that `order` aborts has the reason of a later such order, which is logged only once the
+    /// signers have dismissed this one or while they vote.
+    fn is_aborted_by_later_order(&self, order: &Signed<Order>) -> bool {
+        let Operation::Abort { round: number, .. } = order.statement.operation else {
+            return false;
+        };
+        let certified = match self.get_certificate(number).map(|it| &it.statement.result) {
+            Some(RoundResult::Aborted(reason)) => Some(reason),
+            _ => None,
+        };
+        let requested = || Some(&self.get_round(number).ok()?.abort_request.as_ref()?.reason);
+        let Some(AbortReason::Operator { operator, reason }) = certified.or_else(requested) else {
+            return false;
+        };
+        let (round, reason) = (number, reason.clone());
+        let (abort, orders) = (
+            Operation::Abort { round, reason },
+            self.operator_chain.get_orders(),
+        );
+        let mut later = orders
+            .iter()
+            .rev()
+            .take_while(|it| it.statement.id != order.statement.id);
+        later.any(|it| it.signer == *operator && it.statement.operation == abort)
+    }
+
     /// Lists the operator actions. An abort is logged before the signers vote, and has an error here if they dismissed it.
     pub fn list_operation_records(&self) -> Vec<Arc<OperationRecord>> {
         self.list_task_records(self)
@@ -408,7 +434,8 @@ impl ClusterState {
             BTreeMap::from_iter(orders.filter_map(
                 |(task, order)| match order.statement.operation {
                     Operation::Abort { round, .. }
-                        if task.find_abort_result(round) == Some(false) =>
+                        if task.find_abort_result(round) == Some(false)
+                            || task.is_aborted_by_later_order(order) =>
                     {
                         Some((order.statement.id, OperationError::AbortDismissed(round)))
                     }

@@ -2,6 +2,7 @@
 
 #[path = "../support/mod.rs"]
 mod support;
+mod tasks;
 mod upgrade;
 
 use std::convert::Infallible;

@@ -1,5 +1,6 @@
 //! Roles and approvals: what one key, or all keys of one site, cannot do.
 
+mod aborts;
 mod evictions;
 mod long_proposals;
 mod staleness;

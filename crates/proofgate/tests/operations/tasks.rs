@@ -288,3 +288,24 @@ async fn two_sites_approve_a_task_and_no_update_is_sent_in_two_tasks() {
     );
     assert_contains(&cluster.run_operator("settings"), "retained_rounds = 12");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: each task stores every order")]
+async fn known_issue_identity_directory_holds_each_order_once() {
+    const FILE_BYTES: u64 = 500_000;
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let shell = &cluster.operator_shell;
+    write_task_files(shell, &create_settings());
+    for name in ["wire", "card"] {
+        cluster.run_operator(&CREATE_WIRE.replacen("wire", name, 1));
+    }
+    shell.write_file("schema", vec![1; FILE_BYTES as usize]);
+    cluster.run_operator("attach --file schema");
+    // A majority has recorded the order.
+    let sizes = shell.run_script("cd ../nodes; for node in coordinator-*; do cat $node/identity/order-record* 2> /dev/null | wc -c; done");
+    let largest = sizes.lines().map(|line| line.parse::<u64>().unwrap()).max();
+    assert!(
+        largest.unwrap() < FILE_BYTES * 3 / 2,
+        "known issue: each task stores every order"
+    );
+}

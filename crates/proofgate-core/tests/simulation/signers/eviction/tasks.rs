@@ -280,3 +280,11 @@ fn eviction_suspends_nobody_until_every_task_has_handed_over() {
     (0..4).for_each(|index| answers::install_snapshot(&mut run, index, &cluster.state));
     run.run_attempt(0.0, None).expect("eviction_completes");
 }
+
+#[test]
+#[should_panic(expected = "known issue: the task blocks the eviction")]
+fn known_issue_eviction_settles_a_task_whose_leaver_is_lost() {
+    let (mut run, _) = leave_task_behind();
+    let is_complete = run.run_attempt(0.0, Some(0)).is_some();
+    assert!(is_complete, "known issue: the task blocks the eviction");
+}
