@@ -28,8 +28,10 @@ class TensorMap(Generic[_Value]):
         self._values: dict[int, dict[int, _Value | None]] = {}
 
     def get_value(self, source: Source, name: str) -> _Value | None:
-        entries = (self._values.get(id(it), {}).get(key) for it, key in _list_owners(source, name))
-        return next((entry for entry in entries if entry is not None), None)
+        for owner, key in _list_owners(source, name):
+            if key in (values := self._values.get(id(owner), {})):
+                return values[key]
+        return None
 
     def set_value(self, source: Source, name: str, value: _Value | None) -> None:
         for owner, key in _list_owners(source, name):
@@ -74,6 +76,10 @@ def record_read(bank_key: str | None, model_hash: str) -> None:
         _last_read_hashes[bank_key] = model_hash
 
 
+def has_read_model(model_hash: str) -> bool:
+    return model_hash in _read_hashes
+
+
 def check_model_was_read(
     bank_key: str | None, model_hash: str, is_module: bool, is_read_elsewhere: Callable[[], bool]
 ) -> None:
@@ -81,7 +87,7 @@ def check_model_was_read(
 
     This covers the copies of weights, which nothing links to a load.
     """
-    if model_hash in _read_hashes:
+    if has_read_model(model_hash):
         return
     if bank_key in _last_read_hashes:
         check_base_hash(_last_read_hashes[bank_key], model_hash)

@@ -14,7 +14,7 @@ from proofgate._matching import Matcher, is_counter, list_tied_names
 from proofgate._names import format_names, match_names
 from proofgate._outgoing import select_shared_tensors
 from proofgate._precision import remove_start_rounding, restore_training_dtypes
-from proofgate._provenance import check_assignments
+from proofgate._provenance import check_assignments, has_read_model
 from proofgate._roles import check_not_local_elsewhere
 from proofgate._sources import Source, is_torch_module, list_positions, read_source
 from proofgate._storage import is_meta_tensor
@@ -126,7 +126,9 @@ def _resolve_weights(
     module_loads = [load for load in own_loads if load.tree is weights]
     module_loads = module_loads or find_module_loads(weights, source, bank_key, model_hash)
     saved_loads = [] if module_loads else read_saved_loads()
-    all_loads = module_loads or _select_loads(own_loads or saved_loads, source)
+    # A process that has read the model may have trained it without those loads.
+    known_loads = own_loads if has_read_model(model_hash) else saved_loads
+    all_loads = module_loads or _select_loads(known_loads, source)
     adapter_names = identify_adapters(all_loads, source)
     loads = select_adapter_loads(matcher, all_loads, source, adapter_names)
     if conversion := next(filter(None, (load.conversion for load in loads)), None):

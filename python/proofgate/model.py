@@ -60,7 +60,8 @@ class Model(Mapping[str, NDArray[Any]]):
             # Outside of its round, a read of arrays is no sign of training.
             self._record_read(is_saved=bool(self._origin and self._origin.training_round))
             arrays = {name: self._arrays.setdefault(name, self._matcher.copy_array(name))}
-            record_assignments(self._matcher, self._bank_key, Source(arrays), {name: name}, arrays)
+            # The caller may keep a statistic as its own, so only trained arrays have their model.
+            record_assignments(self._matcher, self._bank_key, Source(arrays), {name: name}, {})
             if name in self._matcher.private_names:
                 record_local_roles(self._bank_key, Source(arrays), [name], [])
         return self._arrays[name]

@@ -165,3 +165,29 @@ def test_known_issue_new_arrays_from_an_earlier_model_are_refused(create_model):
     trained = {"weight": earlier["weight"] + 1}
     assert current["weight"].size == 2
     assert_refused(current, trained)
+
+
+def test_own_statistics_may_have_started_from_an_earlier_model(create_model):
+    earlier, current, network = (nn.BatchNorm1d(2) for _ in range(3))
+    current.running_mean += 1
+    earlier, current = create_model(earlier), create_model(current)
+    current._encode_trained(dict(current) | {"running_mean": earlier["running_mean"]})
+    earlier.load_into(network)
+    source = proofgate._sources.read_source(network.state_dict())
+    names = {name: name for name in current}
+    proofgate._provenance.record_assignments(current._matcher, None, source, names, {})
+    assert len(current._encode_trained(network)) == 5
+
+
+def test_the_skip_of_another_process_does_not_discard_the_training_of_arrays(
+    create_model, tmp_path
+):
+    native = create_model(network := nn.Linear(2, 2))._native
+    serving, training = (
+        select_task(SimpleNamespace(_native=native), task) for task in ("serving", "training")
+    )
+    serving._directory = training._directory = str(tmp_path)
+    serving.load_into(network, skip="bias")
+    proofgate._load._saved_records.clear()
+    with pytest.raises(proofgate.InvalidTensorError, match='has skipped "bias"'):
+        training._encode_trained({name: array + 1 for name, array in training.items()})

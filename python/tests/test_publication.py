@@ -195,3 +195,13 @@ def test_a_bank_whose_variance_counts_in_part_is_told(create_cluster, caplog, is
     with ThreadPoolExecutor(5) as pool:
         list(pool.map(train_rounds, range(1, 6)))
     assert [it[:7] for it in caplog.messages if "counted only in part" in it] == ["round 2"]
+
+
+def test_a_file_with_a_copy_of_a_local_table_is_refused(create_cluster, tmp_path):
+    weights = {"customers": torch.randn(4, 2), "decoder": torch.randn(2, 4)}
+    cluster, table = create_cluster(weights, roles={"customers": "local"}), torch.randn(4, 2)
+    path = tmp_path / "trained.safetensors"
+    safetensors.torch.save_file({"customers": table, "decoder": table.T.contiguous()}, path)
+    options = f"--base={tmp_path / 'initial.safetensors'}", f"--config={cluster.get_bank_config(1)}"
+    result = subprocess.run([BINARY, "submit", path, *options], capture_output=True, timeout=60)
+    assert b'has the values of "customers"' in result.stderr
