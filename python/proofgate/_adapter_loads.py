@@ -64,11 +64,15 @@ def select_adapter_loads(
 
 
 def check_adapters_loaded(
-    loads: Sequence[Load], adapter_names: Mapping[str, str], local_names: Iterable[str]
+    loads: Sequence[Load],
+    is_linked: bool,
+    adapter_names: Mapping[str, str],
+    local_names: Iterable[str],
 ) -> None:
     """Fail if one of the tensors `local_names` belongs to another adapter of a loaded module."""
     sent = {adapter_names[name] for name in local_names if name in adapter_names}
-    loads = [load for load in loads if not sent.isdisjoint(load.adapter_names.values())]
+    if not is_linked:  # The weights can be those of a module that no load has filled.
+        loads = [load for load in loads if not sent.isdisjoint(load.adapter_names.values())]
     loaded = {load.adapters for load in loads if load.adapters}
     if loaded and (unloaded := sent.difference(*loaded)):
         raise _create_unloaded_error(unloaded, loaded)

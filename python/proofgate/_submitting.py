@@ -62,6 +62,8 @@ def encode_trained(
         own_names |= {it for it, name in names.items() if name in load.private_names}
     are_ties_known = is_torch_module(weights) or is_keras_model(weights)
     are_ties_known |= any(not load.is_tree for load in loads)
+    for load in () if resolution.is_linked else loads:
+        _check_later_ties(matcher, load)
     tensors = select_shared_tensors(
         matcher, source, matches, skipped_names, sorted(own_names), are_ties_known
     )
@@ -160,7 +162,7 @@ def _resolve_weights(
     is_trained_module_known = bool(module_loads) or all(load.is_trainable for load in loads)
     _check_skipped_names(matcher, loads, skipped_names & submitted_names, is_trained_module_known)
     sent_names = (it for it, name in matches.items() if name not in skipped_names)
-    check_adapters_loaded(loads, adapter_names, sent_names)
+    check_adapters_loaded(loads, bool(module_loads), adapter_names, sent_names)
     return _Resolution(source, loads, bool(module_loads), matches, skipped_names)
 
 
@@ -177,6 +179,16 @@ def _check_provenance(matcher: Matcher, bank_key: str | None, resolution: _Resol
             pairs = load.matches.items()
             omitted = [it for it in pairs if it[1] in omitted_names and it[0] in source.tensors]
             check_assignments(matcher, bank_key, source, omitted)
+
+
+def _check_later_ties(matcher: Matcher, load: Load) -> None:
+    """Fail if the module has tied a private tensor since `load`, which its copies do not show."""
+    has_private = load.skipped_names or load.private_names or matcher.private_names
+    if has_private and is_torch_module(module := load.get_module()):
+        source = read_source(module)
+        matches = {it: name for it, name in load.matches.items() if it in source.tensors}
+        own_names = sorted(load.private_names & source.tensors.keys())
+        select_shared_tensors(matcher, source, matches, load.skipped_names, own_names, True)
 
 
 def _find_loaded_dtypes(loads: Sequence[Load]) -> Mapping[str, str]:

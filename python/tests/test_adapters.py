@@ -128,3 +128,10 @@ def test_an_injected_adapter_is_loaded_if_it_is_active(tmp_path):
     network[0].set_adapter("personal")
     proofgate.write_initial_model(tmp_path / "model", weights).load_into(network)
     assert network[0].lora_B["personal"].weight.all() and not network[0].lora_B.default.weight.any()
+
+
+def test_an_adapter_that_was_added_after_the_load_is_refused(create_network, create_model):
+    (network := create_network()).delete_adapter("personal")
+    (model := create_model()).load_into(network)
+    network.add_adapter("personal", copy.deepcopy(network.peft_config["default"]))
+    assert_refused(model, peft.get_peft_model_state_dict(network, adapter_name="personal"))

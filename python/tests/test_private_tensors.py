@@ -191,3 +191,10 @@ def test_a_local_keras_layer_of_another_shape_is_not_taken_for_a_shared_one(writ
         model.load_into(create_keras_network(create_layer, own_size, False)[0])
     with pytest.raises(proofgate.InvalidTensorError, match="is at the position of"):
         model.load_into(create_keras_network(create_layer, 4, True)[0])
+
+
+def test_a_copy_is_refused_if_the_module_has_tied_a_local_tensor_after_its_load(write_model):
+    (model := write_model(network := create_network(), roles=LOCAL)).load_into(network)
+    network.decoder = network.customers
+    with raises_tie():
+        model._encode_trained({name: it.clone() for name, it in network.state_dict().items()})
