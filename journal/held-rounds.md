@@ -19,8 +19,10 @@ They were compared on paper, and only the last was built.
 
 ## How it works
 
-A follower reports to every coordinator after each update, and once a minute: the round up to which it has archived, and the earlier rounds whose copy has failed for a cause that may end. A round whose data no node has is not among them, or
-it would be held for good. The report of the default task says whether the follower takes all tasks, which covers a task before the follower has found it.
+A follower reports to every coordinator after each update, and once a minute: the round up to which it has archived, and the ranges of earlier rounds that it lacks, unless `--since` has accepted them. The first version listed only rounds whose copy had failed.
+A model tester then had it release every held round: the coordinators that answered were suspended, or had a new disk, and listed none, so no copy was tried. Asking for a round that nobody holds costs nothing.
+
+The report of the default task says whether the follower takes all tasks, which covers a task before the follower has found it.
 
 A coordinator selects the held rounds whenever one ends, which is at least a round before it expires. It keeps the announcement and the hashes in a small file, and exempts the blobs and its own proofs from deletion. Ingest nodes hold nothing, since every coordinator
 has every retained proof. The files are read before anything is deleted at a start.

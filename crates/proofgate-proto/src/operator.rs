@@ -1,6 +1,6 @@
 //! The RPCs of an operator. Any coordinator serves them.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use proofgate_core::{
@@ -177,8 +177,8 @@ pub struct ReportArchived {
     pub archive: Digest,
     /// The follower needs every round after this one.
     pub archived_round: u64,
-    /// The earlier rounds that it still needs.
-    pub pending_rounds: Vec<u64>,
+    /// The first and the last round of each earlier range that it still needs.
+    pub pending_ranges: BTreeMap<u64, u64>,
     /// Whether it follows every task that its key may read.
     pub follows_all_tasks: bool,
 }

@@ -100,6 +100,14 @@ impl RetainedData {
         }
     }
 
+    /// Describes the orders of tasks that no coordinator has listed, although `operator` may read every task.
+    pub fn describe_unlisted_tasks(&self, operator: &Operator) -> Option<String> {
+        let grant = (self.chain).get_grant(operator.0.get_identity().get_principal())?;
+        let missing = self.chain.describe_missing_tasks(&self.tasks);
+        let missing = missing.filter(|_| grant.tasks.is_none())?;
+        Some(format!("{missing}, which no coordinator has listed"))
+    }
+
     /// Returns whether a coordinator that has answered stores `blob`.
     pub fn is_stored(&self, blob: BlobRef) -> bool {
         self.stored_blobs.contains(&blob.hash)
@@ -211,10 +219,17 @@ impl Operator {
         let is_created = |task: &&NamedTask| {
             sealed.contains(&Operation::CreateTask.to_task(Some(task)).compute_digest())
         };
-        let tasks = answers
-            .iter()
-            .flat_map(|(_, it)| &it.tasks)
-            .filter(is_created);
+        let mut tasks = Vec::from_iter(answers.iter().flat_map(|(_, it)| it.tasks.clone()));
+        // A coordinator of release 0.5, whose backup precedes its upgrade, lists them only with a majority.
+        if tasks.is_empty() && quorum_error.is_none() && chain.describe_missing_tasks(&[]).is_some()
+        {
+            let listed = self.0.list_tasks().await?.into_iter();
+            tasks.extend(listed.map(|it| NamedTask {
+                id: it.id,
+                name: it.name,
+            }));
+        }
+        let tasks = tasks.iter().filter(is_created);
         let tasks = BTreeMap::from_iter(tasks.map(|task| (task.name.clone(), task.clone())));
         let mut data = RetainedData {
             tasks: tasks.into_values().collect(),

@@ -21,8 +21,8 @@ const MAX_HELD_ROUND_COUNT: usize = 10_000;
 pub struct ArchiveProgress {
     /// It needs every round after this one.
     pub archived_round: u64,
-    /// The earlier rounds that it still needs.
-    pub pending_rounds: Vec<u64>,
+    /// The first and the last round of each earlier range that it still needs.
+    pub pending_ranges: BTreeMap<u64, u64>,
     /// In the default task: whether it follows every task that its key may read, from its creation on.
     pub follows_all_tasks: bool,
 }
@@ -97,8 +97,11 @@ impl ClusterState {
         followers: &[ArchiveProgress],
     ) -> HeldRounds {
         let is_needed = |round: u64| {
-            (followers.iter())
-                .any(|it| round > it.archived_round || it.pending_rounds.contains(&round))
+            (followers.iter()).any(|it| {
+                round > it.archived_round
+                    || (it.pending_ranges.range(..=round).next_back())
+                        .is_some_and(|(_, &last)| round <= last)
+            })
         };
         let mut selected = held.clone();
         // An eviction may have dropped rounds.

@@ -47,7 +47,7 @@ impl ArchiveHolds {
     ) -> Result<(), Status> {
         let progress = ArchiveProgress {
             archived_round: report.archived_round,
-            pending_rounds: report.pending_rounds,
+            pending_ranges: report.pending_ranges,
             follows_all_tasks: report.follows_all_tasks,
         };
         let (store, task) = (

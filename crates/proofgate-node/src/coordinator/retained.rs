@@ -42,6 +42,12 @@ pub(super) async fn get_retained(
         .node
         .held_rounds
         .get_rounds(api.node.consortium.get_task_id());
+    if crate::failpoint::trigger("list_retained_tasks") {
+        retained.tasks.clear();
+    }
+    if crate::failpoint::trigger("list_held_rounds") {
+        return Ok(retained);
+    }
     let announcements = &mut retained.transcript.announcements;
     let listed = BTreeSet::from_iter(announcements.iter().map(|it| it.statement.round));
     let expired = Vec::from_iter(held.iter().filter(|(number, _)| !listed.contains(number)));

@@ -287,14 +287,21 @@ pub(super) fn list_restored_models(data: &RetainedData) -> Vec<ModelState> {
     .collect()
 }
 
+/// Lists the first and the last of each run of consecutive `rounds`, which are in ascending order.
+pub(super) fn list_ranges(rounds: impl Iterator<Item = u64>) -> Vec<(u64, u64)> {
+    let rounds = Vec::from_iter(rounds);
+    let runs = rounds.chunk_by(|first, second| first + 1 == *second);
+    runs.map(|run| (run[0], run[run.len() - 1])).collect()
+}
+
 /// Describes the `rounds` whose data is missing. `task` is named unless `--since ROUND` applies to it.
 pub(super) fn describe_gap(rounds: &BTreeSet<u64>, task: Option<&str>) -> Option<String> {
-    let numbers = Vec::from_iter(rounds.iter().copied());
-    let ranges = numbers.chunk_by(|first, second| first + 1 == *second);
-    let ranges = Vec::from_iter(ranges.map(|range| match range {
-        [first, .., last] => format!("{first} to {last}"),
-        _ => range[0].to_string(),
-    }));
+    let ranges = Vec::from_iter(list_ranges(rounds.iter().copied()).into_iter().map(
+        |(first, last)| match first == last {
+            true => first.to_string(),
+            false => format!("{first} to {last}"),
+        },
+    ));
     Some(format!(
         "the model or the audit data of the rounds {}. If they are lost for good, --since {}{} accepts that",
         ranges.join(", "),

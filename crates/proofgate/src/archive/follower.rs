@@ -28,7 +28,7 @@ use tokio::{
 };
 
 use super::{
-    contents::describe_gap,
+    contents::{describe_gap, list_ranges},
     since::SinceOption,
     store::Store,
     writer::{ArchiveWriter, follow_orders},
@@ -41,8 +41,8 @@ const POLL_INTERVAL: Duration = Duration::from_secs(5);
 const LISTING_INTERVAL: Duration = Duration::from_secs(3_600);
 /// A coordinator that has missed a report gets another within this time.
 const REPORT_INTERVAL: Duration = Duration::from_secs(60);
-/// A report with this many pending rounds fits into its message.
-const MAX_PENDING_ROUND_COUNT: usize = 256;
+/// A report with this many ranges fits into its message.
+const MAX_PENDING_RANGE_COUNT: usize = 128;
 
 #[derive(Args)]
 pub struct ArchiveOptions {
@@ -206,6 +206,12 @@ impl ArchiveOptions {
                 }
             }
         }
+        gaps.extend(
+            writers[0]
+                .data
+                .describe_unlisted_tasks(&operator)
+                .filter(|_| self.client.task.is_none()),
+        );
         for writer in &writers {
             gaps.extend(self.list_gaps(writer));
             gaps.extend(writer.data.quorum_error.as_ref().map(|error| {
@@ -239,7 +245,7 @@ impl ArchiveOptions {
             let (sender, receiver) = watch::channel(ReportArchived {
                 archive,
                 archived_round: 0,
-                pending_rounds: Vec::new(),
+                pending_ranges: BTreeMap::new(),
                 follows_all_tasks: self.client.task.is_none(),
             });
             tokio::select! {
@@ -305,11 +311,8 @@ impl ArchiveOptions {
                     }
                     is_current = writer.data.quorum_error.is_none() && writer.failures.is_empty();
                     report.send_modify(|it| {
-                        (it.archived_round, it.pending_rounds) =
-                            (writer.archived_round, writer.pending_rounds.clone());
-                        if it.pending_rounds.len() > MAX_PENDING_ROUND_COUNT {
-                            it.archived_round = it.pending_rounds.drain(..).min().unwrap_or(1) - 1;
-                        }
+                        it.archived_round = writer.archived_round;
+                        it.pending_ranges = self.list_pending_ranges(&writer);
                     });
                     print_progress(&writer)?;
                 }
@@ -338,10 +341,28 @@ impl ArchiveOptions {
         }
     }
 
-    fn list_gaps(&self, writer: &ArchiveWriter) -> Vec<String> {
+    /// Returns the name of the task of `writer` unless it is the selected one, and its first round that must be complete.
+    fn get_scope(&self, writer: &ArchiveWriter) -> (Option<String>, u64) {
         let task = get_task_name(&writer.operator).filter(|_| self.client.task.is_none());
         let name = task.as_deref().unwrap_or(self.client.get_task_name());
         let first_round = self.since.get_first_round(name, task.is_none());
+        (task, first_round)
+    }
+
+    /// Lists the gaps that `--since` has not accepted. A coordinator that has not answered may hold any of them.
+    fn list_pending_ranges(&self, writer: &ArchiveWriter) -> BTreeMap<u64, u64> {
+        let rounds = writer.incomplete_rounds.range(self.get_scope(writer).1..);
+        let mut ranges = list_ranges(rounds.copied());
+        // The oldest ones are joined.
+        if let surplus @ 1.. = ranges.len().saturating_sub(MAX_PENDING_RANGE_COUNT) {
+            ranges[surplus].0 = ranges[0].0;
+            ranges.drain(..surplus);
+        }
+        ranges.into_iter().collect()
+    }
+
+    fn list_gaps(&self, writer: &ArchiveWriter) -> Vec<String> {
+        let (task, first_round) = self.get_scope(writer);
         let rounds = writer.incomplete_rounds.range(first_round..);
         let next_round = writer.archived_round + 1;
         let skipped = (first_round > next_round).then(|| {

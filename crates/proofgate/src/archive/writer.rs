@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 use anyhow::Context;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use proofgate_client::{Error, Operator, RetainedData};
+use proofgate_client::{Operator, RetainedData};
 use proofgate_core::Certificate;
 
 use super::{contents::*, store::Store};
@@ -25,8 +25,6 @@ pub struct ArchiveWriter {
     pub archived_round: u64,
     /// Those among them that lack any data.
     pub incomplete_rounds: BTreeSet<u64>,
-    /// Those among them whose missing data a later update may get.
-    pub pending_rounds: Vec<u64>,
     /// What the latest update could not copy, although the cluster should have it.
     pub failures: Vec<String>,
 }
@@ -45,7 +43,6 @@ impl ArchiveWriter {
             data,
             archived_round: 0,
             incomplete_rounds: BTreeSet::new(),
-            pending_rounds: Vec::new(),
             failures: Vec::new(),
         })
     }
@@ -79,7 +76,6 @@ impl ArchiveWriter {
             data,
             archive,
             failures: &mut self.failures,
-            is_pending: false,
             write_failure_count: 0,
         };
         for state in list_restored_models(data) {
@@ -97,13 +93,11 @@ impl ArchiveWriter {
                 .chain(earlier)
                 .map(|it| &it.statement),
         );
-        let (mut incomplete_rounds, mut pending_rounds) = (BTreeSet::new(), Vec::new());
+        let mut incomplete_rounds = BTreeSet::new();
         for &certificate in &rounds {
             let is_retained = retained_rounds.contains(&certificate.round);
-            copier.is_pending = false;
             if !copier.copy_round(certificate, is_retained).await {
                 incomplete_rounds.insert(certificate.round);
-                pending_rounds.extend(copier.is_pending.then_some(certificate.round));
             }
         }
 
@@ -128,7 +122,7 @@ impl ArchiveWriter {
             certificates.map(|it| encode_statement(CERTIFICATES, it.statement.round, it));
         write_statements(archive, certificates).await?;
         self.archived_round = data.certificates.len() as u64;
-        (self.incomplete_rounds, self.pending_rounds) = (incomplete_rounds, pending_rounds);
+        self.incomplete_rounds = incomplete_rounds;
         Ok(())
     }
 }
@@ -166,8 +160,6 @@ struct DataCopier<'a> {
     data: &'a RetainedData,
     archive: &'a mut Archive,
     failures: &'a mut Vec<String>,
-    /// Whether a copy has failed for a cause that may end.
-    is_pending: bool,
     /// The writes that have failed since one has succeeded.
     write_failure_count: usize,
 }
@@ -194,7 +186,6 @@ impl DataCopier<'_> {
             return self.archive.has_object(object);
         }
         if self.write_failure_count >= MAX_WRITE_FAILURE_COUNT {
-            self.is_pending = true;
             return false;
         }
         let key = object.get_key();
@@ -209,10 +200,7 @@ impl DataCopier<'_> {
         };
         match result {
             Ok(()) => _ = self.archive.keys.insert(key),
-            Err(error) => {
-                self.is_pending |= !matches!(error.downcast_ref(), Some(Error::NotFound(_)));
-                self.failures.push(format!("{key}: {error:#}"));
-            }
+            Err(error) => self.failures.push(format!("{key}: {error:#}")),
         }
         self.archive.has_object(object)
     }

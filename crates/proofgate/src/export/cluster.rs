@@ -98,7 +98,12 @@ async fn export_task(
             retained = export_again(operator, retained, &mut files, &mut omissions).await?;
         }
     }
-    if let Some(missing) = retained
+    if let Some(unlisted) = retained
+        .describe_unlisted_tasks(operator)
+        .filter(|_| has_all_tasks)
+    {
+        descriptions.push(unlisted);
+    } else if let Some(missing) = retained
         .chain
         .describe_missing_tasks(&writer.tasks)
         .filter(|_| has_all_tasks)

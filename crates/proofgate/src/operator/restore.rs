@@ -152,7 +152,7 @@ impl RestoreOptions {
                     banks.len()
                 ))?;
             }
-            operations.splice(1..1, list_revocations(&point, &banks, &ordered));
+            operations.splice(1..1, list_revocations(&point, &ordered));
             operations.extend(list_readers(&point, &ordered));
             (banks, &point.tasks[..])
         };
@@ -242,6 +242,8 @@ impl RestoreOptions {
     ) -> anyhow::Result<Vec<Operation>> {
         let (mut chain, mut restored_promotions) = (OperatorChain::default(), Vec::new());
         let bank_ids = BTreeSet::from_iter(banks.iter().map(|&(bank, _)| bank));
+        // Those that are enrolled with the same key. The revocation of any other removes its size.
+        let mut kept_ids = BTreeSet::new();
         if let Some(operator) = operator {
             ensure!(
                 !models::have_rounds_begun(operator).await?,
@@ -255,6 +257,10 @@ impl RestoreOptions {
             if let Some((bank, _)) = surplus.filter(|_| was_restored(&ordered.chain, id)) {
                 self.check_surplus(format_args!("the enrolled bank {bank}"))?;
             }
+            let kept = banks
+                .iter()
+                .filter(|&&(bank, key)| ordered.roster.find_bank(bank, key).is_some());
+            kept_ids = kept.map(|&(bank, _)| bank).collect();
             chain = ordered.chain;
             let promotions = chain.list_promotions().map(|(.., it)| it);
             restored_promotions
@@ -262,16 +268,17 @@ impl RestoreOptions {
         }
         let mut operations = vec![Operation::Configure(point.settings.clone())];
         let own_floor = load_consortium(&client.load_config()?.consortium)?.get_class_floor();
-        let [sizes, signed_sizes] = [&point.chain, &chain].map(|chain| {
-            let BankSizes {
-                mut sizes,
-                class_floor,
-            } = chain.find_sizes()?;
-            sizes.retain(|bank, _| bank_ids.contains(bank));
-            let class_floor = class_floor.max(own_floor);
-            (!sizes.is_empty()).then_some(BankSizes { sizes, class_floor })
-        });
-        if sizes != signed_sizes {
+        let [sizes, signed_sizes] =
+            [(&point.chain, &bank_ids), (&chain, &kept_ids)].map(|(chain, ids)| {
+                let BankSizes {
+                    mut sizes,
+                    class_floor,
+                } = chain.find_sizes()?;
+                sizes.retain(|bank, _| ids.contains(bank));
+                let class_floor = class_floor.max(own_floor);
+                (!sizes.is_empty()).then_some(BankSizes { sizes, class_floor })
+            });
+        if sizes != signed_sizes || (sizes.is_none() && chain.find_sizes().is_some()) {
             // An order needs a size for every enrolled bank, so the banks without one are enrolled after it.
             operations.extend(sizes.iter().map(|it| {
                 let sized = banks.iter().filter(|(bank, _)| it.sizes.contains_key(bank));

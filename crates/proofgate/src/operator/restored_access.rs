@@ -3,26 +3,19 @@
 use std::collections::BTreeMap;
 
 use proofgate_core::{
-    BankId, CoordinatorId, Grant, OperatorRole, Principal, PublicKey, Role, SiteId,
+    CoordinatorId, Grant, OperatorRole, Principal, Role, SiteId,
     state::{Operation, OperatorChain, OrderedState},
 };
 
 use crate::export::RestorePoint;
 
 /// Repeats the revocations of `point`, since their certificates stay valid under the same authority. An earlier restore
-/// may have enrolled or pinned such a key; `banks` have the keys to enroll.
-pub(super) fn list_revocations(
-    point: &RestorePoint,
-    banks: &[(BankId, PublicKey)],
-    ordered: &OrderedState,
-) -> Vec<Operation> {
+/// may have enrolled or pinned such a key.
+pub(super) fn list_revocations(point: &RestorePoint, ordered: &OrderedState) -> Vec<Operation> {
     let (old, new) = (&point.roster.exclusions, &ordered.roster.exclusions);
-    let banks = BTreeMap::from_iter(banks.iter().copied());
     let enrolled = (ordered.roster.list_keys()).filter(|(_, key)| old.revoked_keys.contains(key));
-    let replacements = enrolled.map(|(bank, _)| match banks.get(&bank) {
-        Some(&key) => Operation::RotateKey(bank, key),
-        None => Operation::Revoke(bank.into()),
-    });
+    // A bank with a new key is enrolled again, and only in the tasks in which the export has it.
+    let banks = enrolled.map(|(bank, _)| Operation::Revoke(bank.into()));
     let keys = &old.revoked_keys - &new.revoked_keys;
     let keys = (!keys.is_empty()).then_some(Operation::RevokeKeys(keys));
     // Only a committee admits a coordinator, and the founders have chosen the admins and the nodes.
@@ -44,7 +37,7 @@ pub(super) fn list_revocations(
         is_repeated
     };
     let principals = (old.revoked_principals.difference(&new.revoked_principals)).copied();
-    (replacements.chain(keys))
+    (banks.chain(keys))
         .chain(principals.filter(is_repeated).map(Operation::Revoke))
         .collect()
 }

@@ -61,11 +61,20 @@ async fn rounds_of_a_new_task_wait_for_a_follower_while_the_disks_have_room() {
     for _ in 0..4 {
         complete_round(&wire).await;
     }
+    // The coordinators that hold the rounds may not be among those that answer.
+    let failpoint = cluster.get_directory().get_path().join("list_held_rounds");
+    fs::write(&failpoint, "fail").unwrap();
     let mut follower = Follower::start(shell);
     follower.wait_for_metric("round{task=\"wire\"}", 8).await;
+    complete_round(&wire).await;
+    follower.wait_for_metric("round{task=\"wire\"}", 9).await;
+    fs::remove_file(failpoint).unwrap();
+    complete_round(&wire).await;
+    follower.wait_for_metric("round{task=\"wire\"}", 10).await;
+    follower.wait_for_metric("gap{task=\"wire\"}", 0).await;
     assert_contains(
         &shell.run_script(VERIFY),
-        "the models of 8 published rounds",
+        "the models of 10 published rounds",
     );
     wait_until("the archived rounds are released", async || {
         count_held_rounds() == 0
@@ -83,8 +92,8 @@ async fn rounds_of_a_new_task_wait_for_a_follower_while_the_disks_have_room() {
     }
     assert_eq!(count_held_rounds(), 0);
     for command in [UPDATE, VERIFY] {
-        shell.expect_error(command, "--since wire=11 accepts that");
-        shell.run_script(&format!("{command} --since wire=11"));
+        shell.expect_error(command, "--since wire=13 accepts that");
+        shell.run_script(&format!("{command} --since wire=13"));
     }
 }
 

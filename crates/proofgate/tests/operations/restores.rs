@@ -111,6 +111,10 @@ async fn repeated_restore_ends_where_a_single_one_would() {
     let rotated = Shell::new(shell.directory.join("rotated"));
     cluster.issue_certificate(&rotated, parse_principal("bank-2"), "1d");
     cluster.run_operator("rotate-key rotated/bank-2.crt");
+    // Bank 4 returns with a new key, but not to the task.
+    let returned = Shell::new(shell.directory.join("returned"));
+    cluster.issue_certificate(&returned, parse_principal("bank-4"), "1d");
+    cluster.run_operator("enroll returned/bank-4.crt");
     cluster.run_operator("export --output later");
 
     let restored = start_empty_cluster().await;
@@ -382,7 +386,21 @@ async fn survivor_gives_out_a_task_that_no_earlier_export_has() {
     create_task(&cluster, "wire").await;
     let shell = create_operator(&cluster, 2);
     cluster.run_operator(&format_addition(&shell, "--role auditor"));
+    // A coordinator of release 0.5 lists no task with what it retains.
+    let failpoint = cluster
+        .get_directory()
+        .get_path()
+        .join("list_retained_tasks");
+    std::fs::write(&failpoint, "fail").unwrap();
+    shell.run_script("proofgate operator export --output listed; test -d listed/tasks/wire");
     cluster.kill_node(parse_principal("coordinator-2"));
+    for command in ["operator export --output unlisted", "archive --to archive"] {
+        shell.expect_error(
+            &format!("proofgate {command} --timeout 3s"),
+            "no coordinator has listed",
+        );
+    }
+    std::fs::remove_file(failpoint).unwrap();
     for (options, path) in [
         ("--output all", "all/tasks/wire"),
         ("--output one --task wire", "one"),
