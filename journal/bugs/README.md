@@ -1,7 +1,7 @@
 # Bugs
 
 Each file says who found the bug, how it showed, its cause, the fix or the failed attempts, its test and its cost.
-The [known issues](../../docs/known-issues.md) rank the open ones.
+The [known issues](../../README.md#known-issues) rank the open ones.
 
 ## Open, in whole or in part
 

@@ -298,16 +298,18 @@ impl Signer {
         }
     }
 
-    /// Returns whether this signer has joined before the latest eviction, and has accepted an announcement of its first
+    /// Returns whether this signer is the last to have joined before the latest eviction, and has accepted an announcement of its first
     /// round that the eviction has dropped without asking it. An eviction that completes a successor asks only the
-    /// previous committee. No other member drops a promise this way, so two majorities still share one that keeps its own.
+    /// previous committee. No other member drops a promise this way, so two majorities of 4 or 6 still share one that keeps its own.
     pub(super) fn has_unsettled_newcomer_promise(&self, state: &ClusterState) -> bool {
         let (record, id) = (&self.record, self.keys.id);
         let is_first_round = || {
             let previous_round = record.signed_state.round.saturating_sub(1);
-            let joins = |order: &Arc<Signed<Order>>| {
-                matches!(&order.statement.operation,
-                    Operation::AddCoordinator(new) | Operation::ReplaceCoordinator { new, .. } if new.id == id)
+            let find_newcomer = |order: &Arc<Signed<Order>>| match &order.statement.operation {
+                Operation::AddCoordinator(new) | Operation::ReplaceCoordinator { new, .. } => {
+                    Some(new.id)
+                }
+                _ => None,
             };
             let orders = state.operator_chain.get_orders().iter().rev();
             let mut before_eviction =
@@ -317,7 +319,7 @@ impl Signer {
                 .get_for_round(previous_round)
                 .find_member(id))
             .is_none()
-                && before_eviction.any(joins)
+                && before_eviction.find_map(find_newcomer) == Some(id)
         };
         record.signed_state.freeze.is_none()
             && (record.announcement.as_ref()).is_some_and(|it| state.predates_eviction(it))

@@ -184,3 +184,19 @@ fn newcomer_drops_an_announcement_that_an_eviction_has_dropped_without_it() {
     assert_eq!(state.committees.get_latest().version, 1);
     run.publish_round(state);
 }
+
+#[test]
+fn founder_keeps_its_promise_after_an_eviction_that_it_has_missed() {
+    let consortium = create_consortium(4);
+    let mut signer = create_signer(CoordinatorId(1), &consortium, Default::default());
+    let mut sign =
+        |cluster: &Cluster| (signer.sign_logged(&cluster.state).sync(|_| Ok::<_, ()>(()))).unwrap();
+    let mut cluster = Cluster::configure(&consortium);
+    cluster.offer_keys();
+    assert_eq!(sign(&cluster).signatures.len(), 1);
+    cluster.state = evict_in_chain(&cluster.state, CoordinatorId(4));
+    cluster.offer_keys();
+    let output = sign(&cluster);
+    assert!(output.signatures.is_empty());
+    assert_eq!(output.denial, Some(signer::Rule::OneAnnouncement.into()));
+}
