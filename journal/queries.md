@@ -44,7 +44,7 @@ Two inputs are neighbors if one record is added to or removed from one honest ba
 
    A total beyond the query's bound is clamped, which is a projection and raises no sensitivity. No bound of the query and no output of its model causes a refusal.
 4. **The honest banks' noise adds up to that of the Gaussian mechanism.** With `G` groups and the cost `rho`, a group needs the deviation `sigma = sensitivity * sqrt(G / (2 * rho))`. Each bank adds a discrete Gaussian of deviation
-   `max(sigma / sqrt(h), 4)` to each value. A sum of `h` of them is not exactly a discrete Gaussian. The bound of Kairouz, Liu and Steinke (2021), recalled here, adds `tau * d / 4` to `rho` for `d` values, with
+   `max(sigma / sqrt(h), 4)` to each value. A sum of `h` of them is not exactly a discrete Gaussian. Proposition 14 of Kairouz, Liu and Steinke (2021), as [checked](#the-cited-theorems), adds at most `tau * d` to `rho` for `d` values, with
    `tau = 10 * sum(exp(-2 * pi^2 * s^2 * k / (k + 1)))` over `0 < k < h`. At `s = 4` that is below 1e-60, and `sigma` has a margin of 1e-9. Values are first multiplied by an integer that makes `sigma` at least 512, so the floor of 4 adds no noise.
    More honest banks only add independent noise.
 5. **The sums of the digits depend only on the noisy total.** See [digits](#digits).
@@ -76,6 +76,15 @@ total and the others. So the honest banks' digit sums can be simulated from thei
 
 The errors that `epsilon` and `delta` do not include, per digit: the cut at 10.7 deviations is below 1e-24. The acceptance probabilities are binary64 with 64 random bits, which is a relative 2e-14 and an absolute 5e-19. With 3,000 banks, 65,536 digits and 100 queries, that is at worst
 1e-8 in `delta` and 4e-4 in `epsilon`.
+
+### The cited theorems
+
+Only the abstract of the first paper could be opened, and nothing of the second.
+
+| Claim | Check | Result |
+|---|---|---|
+| The sum of discrete Gaussians | Google's accountant for that paper (`ddgauss_epsilon` and `compute_rdp_dgaussian`), which cites Proposition 14 of arXiv:2102.06387 | `tau` has the same formula. The Rényi divergence of order `a` is at most `a * rho + tau * d`. This argument had recalled `tau * d / 4`, and is corrected. With 16,384 shares, `tau` is below 1e-63, so the margin holds |
+| The sums of the digits depend only on the total | Their exact distribution for two banks and three digits, with the base 8 and the same deviation of three bases, in 70-digit arithmetic. Four ways to split one total were compared at six points | The probabilities differ by a relative 9.1e-39 at most, within the stated bound. That tests the claim, and is no reading of its source |
 
 ### What is not covered
 

@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from concurrent.futures import Future
 
 import numpy as np
@@ -34,6 +35,14 @@ class QueryCluster:
         for path in self.bank_configs:
             path.write_text(path.read_text() + policy)
         self.banks = list(map(proofgate.Bank, self.bank_configs))
+
+    def await_receipt(self, bank_index, round_number):
+        directory = self.bank_configs[bank_index].parent
+        deadline = time.monotonic() + TIMEOUT_SECONDS
+        while not any(directory.glob(f"state/*/receipts/round-{round_number}.json")):
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"round {round_number} has no receipt")
+            time.sleep(0.05)
 
     def start_stats(self, specification, *options, name="stats"):
         (path := self.directory / f"{name}.toml").write_text(specification)

@@ -2,7 +2,6 @@
 
 import json
 import subprocess
-import time
 from datetime import timedelta
 
 import numpy as np
@@ -12,13 +11,6 @@ from query_cluster import POLICY, TIMEOUT_SECONDS, QueryCluster, start_thread
 
 RECORDS = {"x": range(100), "z": [0, 99] * 50, "y": np.arange(100) > 60}
 STUMP = {"label": "y", "tree_count": 1, "max_depth": 1, "features": [{"name": "x", "cuts": [50]}]}
-
-
-def await_receipt(cluster, bank_index, round_number):
-    directory, deadline = cluster.bank_configs[bank_index].parent, time.monotonic() + 60
-    while not any(directory.glob(f"state/*/receipts/round-{round_number}.json")):
-        assert time.monotonic() < deadline, f"round {round_number} has no receipt"
-        time.sleep(0.05)
 
 
 def test_a_round_after_the_end_of_a_training_asks_nothing(create_cluster):
@@ -43,7 +35,7 @@ def test_aborts_cost_a_training_nothing(create_cluster):
     first_answer = start_thread(proofgate.trees.answer, cluster.banks[0], RECORDS)
     state_directory, saved_answers = cluster.bank_configs[0].parent / "state", set()
     for round_number in 1, 2, 3:
-        await_receipt(cluster, 0, round_number)
+        cluster.await_receipt(0, round_number)
         saved_answers.update(path.read_bytes() for path in state_directory.glob("*/level-*.bin"))
         cluster.operate("abort", round_number, "--reason=test", "--task=trees")
     second_answer = start_thread(proofgate.trees.answer, cluster.banks[1], RECORDS)

@@ -11,6 +11,8 @@ const DELIMITERS: [u8; 3] = *b",;\t";
 const MISSING_CELLS: [&str; 13] = [
     "", "NA", "N/A", "n/a", "#N/A", "<NA>", "NULL", "null", "None", "NaN", "nan", "-NaN", "-nan",
 ];
+/// The first cell of a spreadsheet's last row, if that sums the others.
+const TOTAL_CELLS: [&str; 4] = ["total", "totals", "grand total", "sum"];
 
 /// The text of a CSV file whose first line names the columns.
 pub struct RecordsFile<'a>(Cow<'a, str>);
@@ -110,6 +112,14 @@ impl<'a> RecordsFile<'a> {
             ensure!(
                 !is_header,
                 "line {} repeats the header; remove it",
+                find_line()
+            );
+            let is_total = header.len() > 1
+                && text[end..].trim_start().is_empty()
+                && (TOTAL_CELLS.iter()).any(|it| record[0].trim().eq_ignore_ascii_case(it));
+            ensure!(
+                !is_total,
+                "line {} begins like a row of totals; remove it, or move it up if it is a record",
                 find_line()
             );
             let cell = record[index].trim();
@@ -249,6 +259,10 @@ mod tests {
                 "line 3: expected the decimal mark of \"1.234\"",
             ),
             ("x\n1\n\n", "ends with empty lines"),
+            (
+                "memo,x\ntotal,1\na,2\nTotal,3\n\n",
+                "line 4 begins like a row of totals",
+            ),
             ("x,x\n", "two columns"),
             ("Report\nx,memo\n", "begins with \"Report\""),
             ("", "no column"),

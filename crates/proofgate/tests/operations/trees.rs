@@ -1,14 +1,14 @@
 //! A training of trees, through approvals, a dropout, a change of the banks, an export and a restore.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use proofgate_client::{Bank, Error, Ledger, QueryTaskOptions};
+use proofgate_client::{Bank, Error, Ledger, Operator, OperatorConfig, QueryTaskOptions};
 use proofgate_core::{AbortReason, RoundResult};
 use proofgate_proof::{ProveError, prove};
 use proofgate_query::{Query, QueryKind, QueryPolicy, TreeTraining};
 
 use crate::{
-    approvals::{approve, propose, start_shared_cluster},
+    approvals::{approve, create_operator, format_addition, propose, start_shared_cluster},
     export::restore_export,
     queries::open_task_bank,
     support::assert_contains,
@@ -222,4 +222,27 @@ async fn no_sum_of_a_training_lacks_a_bank() {
     let rebuild =
         format!("proofgate audit rebuild-trees export --output partial.json {consortium}");
     assert_contains(&shell.run_script(&rebuild), "wrote 0 of 2 trees");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn auditor_waits_for_a_training_that_it_cannot_resume() {
+    let (cluster, [first, second, ..]) = start_shared_cluster().await;
+    let auditor = create_operator(&cluster, 9);
+    approve(
+        &second,
+        &propose(&first, &format_addition(&auditor, "--role auditor")),
+    );
+    first.write_file("spec.toml", SPECIFICATION);
+    cluster.hold_clock();
+    approve(&second, &propose(&first, "query trees spec.toml"));
+    let config = OperatorConfig::load(&auditor.directory.join("operator.toml")).unwrap();
+    let operator = Operator::open(&config).unwrap();
+    let session = operator.get_session().select_task("trees").await.unwrap();
+    session.await_round(1).await.unwrap();
+    first.run_script("proofgate operator pause --task trees; proofgate operator abort 1 --task trees --reason test");
+    let task = operator.open_query_task("trees", Default::default()).await;
+    let (task, query) = (task.unwrap(), Query::parse_trees(SPECIFICATION).unwrap());
+    let training = Box::pin(task.await_trees(&query, 1, |_| ()));
+    let result = tokio::time::timeout(Duration::from_secs(3), training).await;
+    assert!(result.is_err(), "{result:?}");
 }
