@@ -117,8 +117,8 @@ Measured per sample on one core, 20,000 samples each:
 | **OpenDP 0.16** | 7.8 µs | 7.0 µs | 4.5 µs | Composition, and conversion to `(epsilon, delta)` in 0.2 ms | 42 further crates, among them old releases of `rand` and `nalgebra` |
 | prio 0.18 | 17 µs | 24 µs | 52 µs | None | Few; MPL-2.0 |
 
-Both have the exact sampler of Canonne, Kamath and Steinke. OpenDP's default features take randomness from OpenSSL, which `deny.toml` bans. Without them it reads `rand::thread_rng` of `rand` 0.7, and its documentation calls that "non-secure". That generator is ChaCha20, seeded and reseeded by
-the operating system, and of the same kind as the one behind this project's masks. The Python package refuses to run after a fork.
+Both have the exact sampler of Canonne, Kamath and Steinke. Without the feature `use-openssl`, OpenDP reads the ChaCha20 generator of `rand` 0.7, and calls that "non-secure". Release 0.5 did so, since `deny.toml` banned OpenSSL. It now uses OpenSSL's, and nothing else of that library.
+A sample then takes 11 to 12 µs instead of 5 to 7, and a clean build needs Perl, make and about 2 more minutes on three cores. The library is linked statically, so the wheel needs none on the system. prio takes its caller's generator, but is slower still.
 
 ## Bins of the scores
 

@@ -76,8 +76,6 @@ ROC-AUC with `epsilon = 1`, 10 trees of depth 3 and two banks. The constant was 
 | 100 | | 0.749 | 0.679 |
 | 300 | | 0.747 | 0.676 |
 
-OpenDP's only other generator is OpenSSL's, through the feature `use-openssl`. That compiles a vendored OpenSSL and needs `openssl-sys`, which `deny.toml` bans, and the sampler takes no generator from its caller. So the noise still comes from the ChaCha20 generator of `rand`.
-
 ## Speed
 
 With 50 banks on 4 cores, an answer cost about 35 ms of CPU at depth 2, and 83 ms at depth 6, which has 16 times the coordinates. That counts the bank and all nodes. Proving and verifying are the top of the profile; encoding the digits and finding the splits take under 1% each.
