@@ -111,14 +111,18 @@ def test_a_categorical_feature_is_refused(cluster):
 
 def test_extreme_features_score_as_their_bins(cluster):
     limit = float(np.finfo(np.float32).max)
-    values = np.array([np.nan, -np.inf, -limit, 0.1, 0.9, limit, 1e300, np.inf])
+    values = np.array([np.nan, -limit, 0.1, 0.9, limit, 1e300, np.inf])
     x, z = np.meshgrid(np.tile(values, 10), [0, 1])
     columns = {"x": x.ravel(), "z": z.ravel()}
     columns["y"] = np.isnan(columns["x"]) & (columns["z"] == 1)
     features = [{"name": name, "cuts": [0.3]} for name in "xz"]
-    booster = cluster.answer_training(
-        cluster.start_training(STUMPS | {"features": features}), columns
-    )
+    training = cluster.start_training(STUMPS | {"features": features})
+    refused = columns | {"x": -columns["x"]}
+    with pytest.raises(proofgate.QueryError, match='"x" has -1e300 at index 5'):
+        start_thread(proofgate.trees.answer, cluster.banks[0], refused).result(30)
+    booster = cluster.answer_training(training, columns)
+    for dump in booster.get_dump(dump_format="json"):
+        json.loads(dump)
     for model in booster, type(booster)(model_file=booster.save_raw("json")):
         scores = model.inplace_predict(pd.DataFrame(columns)[["x", "z"]])
         assert np.array_equal(scores > 0.5, columns["y"])

@@ -10,19 +10,13 @@ use super::{
     splits::{Node, Split},
 };
 
-/// No value is below this threshold, not even an infinite one. It is `-inf` as an `f32`, which JSON cannot express.
-const LOWEST_THRESHOLD: f64 = -1e39;
-
 /// Writes each float as XGBoost does: as the shortest digits of an `f32`, with an exponent. XGBoost reads longer ones
 /// with `strtof`, which stops at the point under a locale with a decimal comma.
 struct FloatFormatter;
 
 impl Formatter for FloatFormatter {
     fn write_f64<W: io::Write + ?Sized>(&mut self, writer: &mut W, value: f64) -> io::Result<()> {
-        match value as f32 {
-            narrow if narrow.is_finite() => write!(writer, "{narrow:E}"),
-            _ => write!(writer, "{value:E}"),
-        }
+        write!(writer, "{:E}", value as f32)
     }
 }
 
@@ -67,6 +61,7 @@ impl TreeTraining {
 
     fn convert_tree(&self, id: usize, nodes: &[Node]) -> Value {
         // No threshold is above an infinite value, so a split without a cut gets the missing values on its left.
+        // `Records::new` refuses the one value that would join them there.
         let mut nodes = nodes.to_vec();
         for index in 0..nodes.len() {
             if let Some(split) = &mut nodes[index].split
@@ -91,8 +86,8 @@ impl TreeTraining {
             )
         };
         let get_condition = |node: &Node| match node.split {
-            Some(split) => self.find_cut(split).map_or(LOWEST_THRESHOLD, f64::from),
-            None => self.compute_leaf_value(node).into(),
+            Some(split) => self.find_cut(split).unwrap_or(f32::MIN),
+            None => self.compute_leaf_value(node),
         };
         json!({
             "base_weights": Vec::from_iter(nodes.iter().map(|it| it.weight as f32)),
