@@ -32,3 +32,5 @@ has every retained proof. The files are read before anything is deleted at a sta
 Held rounds may take as much space as stays free, so half of what was free. That needs no setting, and yields as the disk fills with anything else. A threshold in percent of the disk would hold nothing on a large, mostly full shared disk.
 
 The file of a round is not synced, since it is written while banks download the result. A power loss of all coordinators can therefore release the rounds of the last half minute, if they have expired by then.
+
+A salvage reads these files too. The first version did not, and a model tester got 8 to 10 of 300 audit bundles from intact disks.

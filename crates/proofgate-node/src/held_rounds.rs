@@ -19,7 +19,7 @@ use proofgate_core::{
 
 use crate::files::{list_file_names, prepare_directory, write_durably};
 
-const DIRECTORY_NAME: &str = "held-rounds";
+pub(crate) const DIRECTORY_NAME: &str = "held-rounds";
 const FOLLOWERS_FILE_NAME: &str = "followers";
 const FORMAT_VERSION: u8 = 1;
 /// Held rounds leave this much of the disk free, or the space of [`RESERVED_ROUND_COUNT`] rounds if that is more.
@@ -39,22 +39,23 @@ impl HeldRoundStore {
     /// Reads the files in `data_directory`, and skips any that is damaged. It precedes every deletion of proofs.
     pub fn open(data_directory: &Path) -> Self {
         let directory = data_directory.join(DIRECTORY_NAME);
-        let read_round = |name: &str| {
-            let task = name.split_once('-')?.0.parse().ok()?;
-            let round: HeldRound = read_file(&directory.join(name))?;
-            Some((task, round.announcement.statement.round, round))
-        };
         let mut tasks = BTreeMap::<_, Arc<HeldRounds>>::new();
         for name in list_file_names(&directory).unwrap_or_default() {
-            match read_round(&name) {
-                Some((task, number, round)) => {
-                    _ = Arc::make_mut(tasks.entry(task).or_default()).insert(number, round.into())
+            let (path, task) = (directory.join(&name), name.split_once('-'));
+            let Some(task) = task.and_then(|(task, _)| task.parse().ok()) else {
+                continue;
+            };
+            match fs::read(&path).map(|bytes| decode_held_round(&bytes)) {
+                Ok(Some(round)) => {
+                    let rounds = Arc::make_mut(tasks.entry(task).or_default());
+                    rounds.insert(round.announcement.statement.round, round.into());
                 }
-                None if name != FOLLOWERS_FILE_NAME => _ = fs::remove_file(directory.join(name)),
-                None => {}
+                Ok(None) => _ = fs::remove_file(path),
+                Err(error) => tracing::warn!(%error, "cannot read {}", path.display()),
             }
         }
-        let followers = read_file(&directory.join(FOLLOWERS_FILE_NAME)).unwrap_or_default();
+        let followers = fs::read(directory.join(FOLLOWERS_FILE_NAME)).unwrap_or_default();
+        let followers = encoding::decode_versioned(FORMAT_VERSION, &followers).unwrap_or_default();
         Self {
             directory,
             followers: Mutex::new(followers),
@@ -136,6 +137,7 @@ impl HeldRoundStore {
     }
 }
 
-fn read_file<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
-    encoding::decode_versioned(FORMAT_VERSION, &fs::read(path).ok()?).ok()
+/// Decodes the file of a round, without verifying it.
+pub(crate) fn decode_held_round(bytes: &[u8]) -> Option<HeldRound> {
+    encoding::decode_versioned(FORMAT_VERSION, bytes).ok()
 }

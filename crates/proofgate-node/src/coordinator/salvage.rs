@@ -26,6 +26,7 @@ use super::{
     order_file::{ORDER_FILE_NAME, decode_order_record},
     step_record::StepRecord,
 };
+use crate::held_rounds;
 use crate::raft::{IntactEntries, LogExtent, decode_restart, salvage_log};
 
 /// The levels of subdirectories that are searched: enough for `nodes/coordinator-1/data/tasks/ID/blobs`.
@@ -128,6 +129,16 @@ impl SalvagedFiles {
                 }
             }
             RECORD_FILE_NAME => Record::decode(&read_readable_blocks(path)?)?.to_transcript(),
+            _ if path
+                .parent()
+                .is_some_and(|it| it.ends_with(held_rounds::DIRECTORY_NAME)) =>
+            {
+                let round = held_rounds::decode_held_round(&read_readable_blocks(path)?);
+                Transcript {
+                    announcements: Vec::from_iter(round.map(|it| it.announcement)),
+                    ..Transcript::default()
+                }
+            }
             _ => {
                 let Some(hash) = name.split('.').next().and_then(|stem| stem.parse().ok()) else {
                     let is_segment = self.proofs.add_file(path)?;

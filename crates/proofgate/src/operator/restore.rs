@@ -363,6 +363,15 @@ impl RestoreOptions {
         point: &mut RestorePoint,
     ) -> anyhow::Result<Vec<(BankId, PublicKey)>> {
         let roster = &mut point.roster;
+        for task in point
+            .tasks
+            .iter()
+            .filter(|_| !point.missed_operations.is_empty())
+        {
+            let (own, later) = (&mut roster.exclusions, &task.roster.exclusions);
+            own.revoked_principals.extend(&later.revoked_principals);
+            own.revoked_keys.extend(&later.revoked_keys);
+        }
         for operation in &point.missed_operations {
             let principal = match *operation {
                 Operation::Revoke(principal) => principal,

@@ -57,6 +57,11 @@ async fn rounds_of_a_new_task_wait_for_a_follower_while_the_disks_have_room() {
         complete_round(&wire).await;
     }
     cluster.kill_nodes();
+    // It fails if the kill has cut a log.
+    shell.run_script(
+        "proofgate audit salvage ../nodes --consortium ../consortium.toml --output export || true
+        proofgate audit verify export/tasks/wire/audits/1.audit --consortium ../consortium.toml",
+    );
     cluster.start().await.unwrap();
     for _ in 0..4 {
         complete_round(&wire).await;
