@@ -22,12 +22,12 @@ Three rounds of model testers found private tables that were published, and wron
 | | `numpy.shares_memory` on arrays that only describe the addresses | Chosen. It is exact, and reads nothing, so it works for any device |
 | Ties in copies | The ties that the model records | Kept for Flower, where noise hides equal values. It misses a tie that only the bank has |
 | | Any common value | Rejected on paper. Large or 16-bit tensors have such values by chance |
-| | Equal ranges of whole rows or columns, with at least four distinct values | Chosen, where no module shows the memory |
+| | Equal ranges of whole rows or columns of a matrix, with at least four distinct values | Chosen, where no module shows the memory |
 
 ## Cost
 
-For 20 dense layers with 20,000,000 parameters, one of them frozen, in three repetitions per release on a loaded machine: `load_into` took 0.106 to 0.115 s instead of 0.094 to 0.097 s, and encoding for `submit` 0.116 to 0.125 s instead of 0.068 to 0.074 s.
+For 20 dense layers with 20,000,000 parameters, one of them frozen, in three repetitions per release on a loaded machine, `load_into` took 0.106 to 0.115 s instead of 0.094 to 0.097 s.
 
 ## What remains
 
-A private tensor that was changed on its way into a shared one, such as a scaled copy, cannot be seen. Nor can a copy that goes through a machine with another state directory.
+A private tensor that was changed on its way into a shared one, such as a scaled copy, cannot be seen. Without a module, neither can a tie to a vector or to a matrix that is still constant. Nor can a copy that goes through a machine with another state directory.

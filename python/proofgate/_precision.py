@@ -26,10 +26,9 @@ _SAMPLE_SIZE = 64
 # The last two bits of each dtype's significand, within a float32.
 _LAST_BITS = {"BF16": 3 << 16, "F16": 3 << 13}
 _MIN_PRECISE_COUNT = 4
-_REGRESSION_SAMPLE_SIZE = 4096
-_MIN_REGRESSION_COUNT = 32
-_MIN_DEVIATION_COUNT = 8
-_F16_BF16 = "F16", "BF16"
+_WIDER_DTYPES = {"BF16": ("F16", "F32", "F64"), "F16": ("F32", "F64")}
+# A rounding error of up to this share of an update's norm needs no decision.
+_MAX_ERROR_SHARE = 0.1
 _DTYPE_NAMES = {"bfloat16": "BF16", "float16": "F16", "float32": "F32"}
 
 
@@ -151,63 +150,35 @@ def remove_start_rounding(
     tensors: list[EncodedTensor],
     get_start: GetStart,
     loaded_dtypes: Mapping[str, str],
-    is_loaded_module: bool,
+    declared_dtype: str | None,
+    may_be_exact: bool,
 ) -> list[EncodedTensor]:
-    """Subtract the rounding error from each tensor that was widened before its training.
+    """Subtract the rounding error from each tensor that was widened between its load and training.
 
-    `loaded_dtypes` are those to which `load_into` has rounded. Unless `is_loaded_module`, the
-    tensors can also be master weights that have started from the exact model.
+    `loaded_dtypes` are those to which `load_into` has rounded. With `may_be_exact`, the tensors can
+    also be master weights that have started from the exact model, which `declared_dtype` decides.
     """
-    samples, distance_gain = {}, 0.0
+    if may_be_exact and declared_dtype == "F32":
+        return tensors
+    corrected, squared_error, squared_change = {}, 0.0, 0.0
     for name, dtype_name, shape, data in tensors:
-        is_wider = (
-            dtype_name in ("F32", "F64") or (dtype_name, loaded_dtypes.get(name)) == _F16_BF16
+        if dtype_name not in _WIDER_DTYPES.get(loaded_dtypes.get(name, ""), ()):
+            continue
+        if (start := get_start(name)) is not None and start.shape == shape:
+            values = decode_tensor(name, dtype_name, shape, data).astype("<f8")
+            error = round_array(start, loaded_dtypes[name]).astype("<f8") - start
+            corrected[name] = name, "F64", shape, np.asarray(values - error).tobytes()
+            squared_error += float(np.square(error).sum())
+            squared_change += float(np.square(values - start).sum())
+    if not may_be_exact or declared_dtype:
+        return [corrected.get(tensor[0], tensor) for tensor in tensors]
+    if squared_error > _MAX_ERROR_SHARE**2 * squared_change:
+        raise InvalidTensorError(
+            f"load_into has rounded {format_names(sorted(corrected))} to 16 bits, and these wider"
+            " weights may have started from those values or from the exact model; pass the 16-bit"
+            ' dtype as training_dtype in the first case, and "float32" in the second'
         )
-        if is_wider and (start := get_start(name)) is not None and start.shape == shape:
-            start = start.flat[:_REGRESSION_SAMPLE_SIZE]
-            values = decode_tensor(name, dtype_name, shape, data).flat[:_REGRESSION_SAMPLE_SIZE]
-            change = values.astype("f8") - start
-            dtype_names = [loaded_dtypes[name]] if name in loaded_dtypes else ["BF16", "F16"]
-            errors = {it: round_array(start, it).astype("f8") - start for it in dtype_names}
-            if np.isfinite(change).all():
-                samples[name] = change, {k: it for k, it in errors.items() if np.isfinite(it).all()}
-    for name in samples.keys() & loaded_dtypes.keys():
-        change, errors = samples[name]
-        distance_gain += sum(float((2 * change - it) @ it) for it in errors.values())
-
-    def find_start_dtype(name: str) -> str | None:
-        change, errors = samples.get(name, (np.zeros(0), {}))
-        for dtype_name, error in errors.items():
-            is_rounded = _has_rounding_error(change, error)
-            if is_rounded is None and name in loaded_dtypes:
-                is_rounded = is_loaded_module or distance_gain > 0
-            if is_rounded:
-                return dtype_name
-        return None
-
-    def subtract_error(tensor: EncodedTensor) -> EncodedTensor:
-        name, _, shape, _ = tensor
-        if (dtype_name := find_start_dtype(name)) is None or (start := get_start(name)) is None:
-            return tensor
-        values = decode_tensor(*tensor).astype("<f8") - round_array(start, dtype_name) + start
-        return name, "F64", shape, values.tobytes()
-
-    return list(map(subtract_error, tensors))
-
-
-def _has_rounding_error(change: NDArray[Any], error: NDArray[Any]) -> bool | None:
-    """Return whether the slope of `change` over `error` is 1 and not 0; None if that is unclear.
-
-    Training does not depend on the rounding error, so it is the noise of this regression.
-    """
-    if len(np.unique(error)) < _MIN_REGRESSION_COUNT:
-        return None
-    change, error = change - change.mean(), error - error.mean()
-    slope = float(change @ error / (error @ error))
-    # This form of the standard error also holds if the sizes of the values differ widely.
-    deviation = float(np.linalg.norm((change - slope * error) * error) / (error @ error))
-    is_clear = max(abs(slope), abs(slope - 1)) > _MIN_DEVIATION_COUNT * deviation
-    return slope > 0.5 if is_clear and -0.5 < slope < 1.5 else None
+    return tensors
 
 
 def _fits_dtype(array: NDArray[Any], dtype_name: str) -> bool:

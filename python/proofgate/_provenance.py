@@ -53,8 +53,10 @@ class _Assignment:
 _assignments: TensorMap[_Assignment] = TensorMap()
 _read_hashes: set[str] = set()
 """The models whose values this process has loaded, read or saved."""
+_exported_hashes: set[str] = set()
+"""Those of which it has exact values: as arrays, as a file, or from a load without rounding."""
 _last_read_hashes: dict[str, str] = {}
-"""The last of those for each bank, by its key."""
+"""The last model that was read for each bank, by its key."""
 _warned_banks: set[str | None] = set()
 
 _logger = logging.getLogger("proofgate")
@@ -70,10 +72,16 @@ def is_other_task(first_key: str | None, second_key: str | None) -> bool:
     return bool(first_key and second_key) and get_task_key(first_key) != get_task_key(second_key)
 
 
-def record_read(bank_key: str | None, model_hash: str) -> None:
+def record_read(bank_key: str | None, model_hash: str, is_exact: bool) -> None:
     _read_hashes.add(model_hash)
+    if is_exact:
+        _exported_hashes.add(model_hash)
     if bank_key is not None:
         _last_read_hashes[bank_key] = model_hash
+
+
+def has_exported_values(model_hash: str) -> bool:
+    return model_hash in _exported_hashes
 
 
 def has_read_model(model_hash: str) -> bool:

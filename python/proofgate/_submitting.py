@@ -14,11 +14,11 @@ from proofgate._matching import Matcher, is_counter, list_tied_names
 from proofgate._names import format_names, match_names
 from proofgate._outgoing import select_shared_tensors
 from proofgate._precision import remove_start_rounding, restore_training_dtypes
-from proofgate._provenance import check_assignments, has_read_model
+from proofgate._provenance import check_assignments, has_exported_values, has_read_model
 from proofgate._roles import check_not_local_elsewhere
 from proofgate._sources import Source, is_torch_module, list_positions, read_source
 from proofgate._storage import is_meta_tensor
-from proofgate._tensors import EncodedTensor, Weights, encode_tensors
+from proofgate._tensors import EncodedTensor, Weights, encode_tensors, get_narrow_dtype
 from proofgate.errors import InvalidTensorError
 
 _logger = logging.getLogger("proofgate")
@@ -111,7 +111,8 @@ def encode_trained(
         encoded,
         lambda name: matcher.copy_array(name) if name in trained_names else None,
         loaded_dtypes,
-        resolution.is_linked and not any(load.is_tree for load in loads),
+        dtype_name,
+        bool(loaded_dtypes) and _may_be_exact(matcher, resolution),
     )
 
 
@@ -128,9 +129,11 @@ def _resolve_weights(
     module_loads = [load for load in own_loads if load.tree is weights]
     module_loads = module_loads or find_module_loads(weights, source, bank_key, model_hash)
     saved_loads = [] if module_loads else read_saved_loads()
-    # A process that has read the model may have trained it without those loads.
-    known_loads = own_loads if has_read_model(model_hash) else saved_loads
-    all_loads = module_loads or _select_loads(known_loads, source)
+    round_number = max((load.round_number or 0 for load in own_loads), default=0)
+    if is_read := has_read_model(model_hash):
+        # This process may have trained without those loads. One of no round is for scoring, then.
+        saved_loads = [it for it in saved_loads if (it.round_number or 0) >= max(round_number, 1)]
+    all_loads = module_loads or _select_loads(own_loads if is_read else saved_loads, source)
     adapter_names = identify_adapters(all_loads, source)
     loads = select_adapter_loads(matcher, all_loads, source, adapter_names)
     if conversion := next(filter(None, (load.conversion for load in loads)), None):
@@ -148,12 +151,10 @@ def _resolve_weights(
         # Nothing links the weights to a submodule, or to a load under other names or through
         # another `Model`. A recorded load into a dict is a copy with the same `index`.
         indices = {load.index for load in all_loads}
-        round_number = max((load.round_number or 0 for load in own_loads), default=0)
         others = [
             load
             for load in [*list_bank_loads(bank_key, model_hash, round_number), *saved_loads]
             if load.is_trainable and load.index not in indices
-            if load not in saved_loads or (load.round_number or round_number) >= round_number
         ]
         unclear_names = _list_unloaded_names(loads) | _list_unloaded_names([*loads, *others])
     unclear_names.update(*(load.skipped_names for load in others))
@@ -189,6 +190,17 @@ def _check_later_ties(matcher: Matcher, load: Load) -> None:
         matches = {it: name for it, name in load.matches.items() if it in source.tensors}
         own_names = sorted(load.private_names & source.tensors.keys())
         select_shared_tensors(matcher, source, matches, load.skipped_names, own_names, True)
+
+
+def _may_be_exact(matcher: Matcher, resolution: _Resolution) -> bool:
+    """Return whether the weights can have other initial values than those of their 16-bit loads."""
+    modules = [load.get_module() for load in resolution.loads]
+    if all(module is not None for module in modules):
+        tensors = (it for module in modules for it in read_source(module).tensors.values())
+        if resolution.is_linked or not any(map(get_narrow_dtype, tensors)):
+            return False
+    model_hash = matcher.native.compute_hash()
+    return has_exported_values(model_hash) or not has_read_model(model_hash)
 
 
 def _find_loaded_dtypes(loads: Sequence[Load]) -> Mapping[str, str]:

@@ -205,6 +205,7 @@ class Round:
         must have been trained from `model`.
         `metrics` has this bank's values of any of `metric_ranges`; only their means are revealed.
         `training_dtype`, such as "bfloat16", is that of weights that were widened after training.
+        For master weights of a 16-bit module, it is that of the values from which they started.
 
         A round has one submission per bank. A call with the same weights returns the same receipt,
         whatever its metrics, and one with other weights raises `AlreadySubmittedError`. Also raises

@@ -103,6 +103,7 @@ def run_client(
     receipts = []
     for training_round in bank.iterate_rounds(round_count, task=task):
         model, number = training_round.model, training_round.number
+        model._directory = None  # The client trains these arrays, whatever other processes load.
         settings = training_round.settings
         order = _find_order(model, tensor_names)
         arrays = model.convert_to_initial_dtypes()

@@ -139,7 +139,7 @@ class Model(Mapping[str, NDArray[Any]]):
             is_new_base,
         )
         save_load(self._native, self._directory, load)
-        self._record_read(is_saved=False)
+        self._record_read(is_saved=False, is_exact=not load.narrow_dtypes)
         for key, earlier in list(self._loads.items()):
             if earlier.is_tree_unreferenced() and load.repeats_load(earlier):
                 self._loads.pop(key, None)
@@ -161,8 +161,8 @@ class Model(Mapping[str, NDArray[Any]]):
         else:
             self._native.write_file(path)
 
-    def _record_read(self, *, is_saved: bool) -> None:
-        record_read(self._bank_key, self.hash)
+    def _record_read(self, *, is_saved: bool, is_exact: bool = True) -> None:
+        record_read(self._bank_key, self.hash, is_exact)
         record_samples(self._matcher)
         if is_saved and not self._is_read_saved:
             self._is_read_saved = True

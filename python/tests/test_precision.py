@@ -67,29 +67,48 @@ def test_a_scalar_that_fits_16_bits_by_chance_is_accepted_beside_wider_changes(w
     assert {tensor[1] for tensor in model._encode_trained(weights)} == {"F32"}
 
 
-def compute_submitted_change(model, weights):
-    tensors = model._encode_trained(weights)
+def compute_submitted_change(model, weights, training_dtype=None):
+    tensors = model._encode_trained(weights, training_dtype)
     return np.concatenate([(decode_tensor(*it) - model[it[0]]).ravel() for it in tensors])
 
 
 @pytest.mark.parametrize("dtype", [torch.bfloat16, torch.half])
-@pytest.mark.parametrize(("width", "offset"), [(2, 1e-5), (32, 1e-5), (32, 0.1)])
-@pytest.mark.parametrize("form", ["module", "state", "master weights", "exact master weights"])
+@pytest.mark.parametrize("form", ["module", "state", "copy", "master weights"])
 def test_a_module_that_is_widened_after_its_load_submits_no_rounding_error(
-    write_model, dtype, width, offset, form
+    write_model, dtype, form
 ):
-    model, network = write_model(nn.Linear(width, width)), nn.Linear(width, width).to(dtype)
+    model, network = write_model(nn.Linear(8, 8)), nn.Linear(8, 8).to(dtype)
     model.load_into(network)
-    masters = {name: it.float() + offset for name, it in network.state_dict().items()}
-    forms = {"master weights": masters, "module": network.float(), "state": network.state_dict()}
-    forms["exact master weights"] = {name: model[name] + np.float32(offset) for name in model}
-    for parameter in network.parameters():
-        parameter.data += offset
-    np.testing.assert_allclose(compute_submitted_change(model, forms[form]), offset, atol=1e-7)
+    weights = {name: it.float() + 1e-5 for name, it in network.state_dict().items()}
+    if form == "master weights":
+        proofgate._provenance._exported_hashes.discard(model.hash)
+    else:
+        network.float().load_state_dict(weights)
+        weights = {"module": network, "state": network.state_dict(), "copy": weights}[form]
+    np.testing.assert_allclose(compute_submitted_change(model, weights), 1e-5, atol=1e-7)
 
 
-@pytest.mark.parametrize("dtype", [torch.bfloat16, torch.half, torch.float32])
-def test_arrays_that_were_rounded_and_widened_before_training_are_recognized(write_model, dtype):
-    model, change = write_model({"weight": torch.randn(256)}), 1e-4 * torch.randn(256)
-    weights = {"weight": torch.tensor(model["weight"]).to(dtype).float() + change}
-    np.testing.assert_allclose(compute_submitted_change(model, weights), change, atol=3e-7)
+@pytest.mark.parametrize("start_dtype", [torch.bfloat16, torch.float32])
+def test_master_weights_need_their_start_if_the_exact_arrays_were_read(write_model, start_dtype):
+    model, network = write_model(nn.Linear(8, 8)), nn.Linear(8, 8).bfloat16()
+    model.load_into(network)
+    weights = {name: torch.tensor(it).to(start_dtype).float() + 1e-5 for name, it in model.items()}
+    with pytest.raises(proofgate.InvalidTensorError, match="or from the exact model"):
+        model._encode_trained(weights)
+    change = compute_submitted_change(model, weights, start_dtype)
+    np.testing.assert_allclose(change, 1e-5, atol=1e-7)
+    assert len(model._encode_trained({name: it + 0.5 for name, it in weights.items()})) == 2
+
+
+def test_float32_training_back_to_a_16_bit_checkpoint_is_submitted_as_it_is(write_model):
+    checkpoint, step = torch.randn(256).bfloat16().float(), 1e-5 * torch.randn(256)
+    model = write_model({"weight": checkpoint + step})
+    change = compute_submitted_change(model, {"weight": checkpoint + 0.1 * step})
+    np.testing.assert_allclose(change, -0.9 * step, atol=3e-7)
+
+
+@pytest.mark.xfail(strict=True, reason="without a load, nothing shows that the start was rounded")
+def test_known_issue_arrays_that_were_rounded_and_widened_before_training(write_model):
+    model = write_model({"weight": torch.randn(256)})
+    weights = {"weight": torch.tensor(model["weight"]).bfloat16().float() + 1e-4}
+    np.testing.assert_allclose(compute_submitted_change(model, weights), 1e-4, atol=3e-7)

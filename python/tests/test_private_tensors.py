@@ -23,6 +23,7 @@ VIEWS = {
     "rows": lambda table: table[1:],
     "columns": lambda table: table[:, 1:3],
     "transposed rows": lambda table: table[1:].T,
+    "reshaped": lambda table: table.reshape(2, 16),
     "flat": lambda table: table.reshape(-1),
 }
 LOCAL = {"customers": "local"}
@@ -64,6 +65,8 @@ def test_a_view_of_a_private_tensor_is_refused_through_every_interface(write_mod
         with pytest.raises(proofgate.InvalidTensorError, match='decoder", which is shared'):
             model.load_into(target, skip=skip)
     assert network.customers.tolist() == expected
+    if view == "flat":  # A vector is not compared by its values.
+        return
     with raises_tie():
         run_client(ScriptedBank(model, []), ReplyingClient(network), skip=skip)
     copies = {name: array.copy() for name, array in arrays.items()}
@@ -198,3 +201,10 @@ def test_a_copy_is_refused_if_the_module_has_tied_a_local_tensor_after_its_load(
     network.decoder = network.customers
     with raises_tie():
         model._encode_trained({name: it.clone() for name, it in network.state_dict().items()})
+
+
+@pytest.mark.parametrize("start", [torch.zeros(2, 4), torch.linspace(0.1, 0.9, 5)])
+def test_a_shared_and_a_local_branch_may_get_equal_gradients(write_model, start):
+    model = write_model({"customers": start.clone(), "decoder": start.clone()}, roles=LOCAL)
+    trained = start + torch.randn_like(start)
+    assert len(model._encode_trained({"customers": trained.clone(), "decoder": trained})) == 1

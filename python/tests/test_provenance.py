@@ -179,15 +179,43 @@ def test_own_statistics_may_have_started_from_an_earlier_model(create_model):
     assert len(current._encode_trained(network)) == 5
 
 
-def test_the_skip_of_another_process_does_not_discard_the_training_of_arrays(
-    create_model, tmp_path
-):
-    native = create_model(network := nn.Linear(2, 2))._native
-    serving, training = (
-        select_task(SimpleNamespace(_native=native), task) for task in ("serving", "training")
-    )
-    serving._directory = training._directory = str(tmp_path)
-    serving.load_into(network, skip="bias")
-    proofgate._load._saved_records.clear()
+@pytest.fixture
+def start_process(create_model, tmp_path):
+    """Return a function that forgets all loads but the saved ones, and gives the model anew."""
+    native = create_model(nn.Linear(2, 2))._native
+
+    def start(round_number):
+        for records in (proofgate._loading._modules, proofgate._loading._tree_loads):
+            records.clear()
+        proofgate._load._saved_records.clear()
+        proofgate._provenance._last_read_hashes.clear()
+        proofgate._provenance._read_hashes.discard(native.compute_hash())
+        bank = SimpleNamespace(get_key=lambda: str(tmp_path))
+        origin = Origin(bank, round_number - 1, object()) if round_number else Origin(bank, 0)
+        return proofgate.Model(native, origin, str(tmp_path))
+
+    return start
+
+
+def test_the_skip_of_another_process_does_not_discard_the_training_of_arrays(start_process):
+    def train_arrays():
+        model = start_process(1)
+        tensors = model._encode_trained({name: array + 0.1 for name, array in model.items()})
+        return [data != model[name].tobytes() for name, _, _, data in tensors]
+
+    start_process(None).load_into(nn.Linear(2, 2), skip="bias")
+    assert train_arrays() == [True, True]
+    start_process(1).load_into(nn.Linear(2, 2), skip="bias")
     with pytest.raises(proofgate.InvalidTensorError, match='has skipped "bias"'):
-        training._encode_trained({name: array + 1 for name, array in training.items()})
+        train_arrays()
+
+
+def test_a_skip_holds_for_a_checkpoint_after_an_abort_and_a_load_by_another_process(start_process):
+    start_process(1).load_into(network := nn.Linear(2, 2), skip="bias")
+    start_process(2).load_into(nn.Linear(2, 2).requires_grad_(False))
+    model = start_process(2)
+    submitted = {it[0]: it[3] for it in model._encode_trained(network)}
+    assert submitted["bias"] == model["bias"].tobytes()
+    start_process(2).load_into(nn.Linear(2, 2))
+    with pytest.raises(proofgate.InvalidTensorError, match='has skipped "bias"'):
+        start_process(2)._encode_trained(network)

@@ -24,7 +24,6 @@ pub struct LoadRecords {
 /// The fields of a record that apply to a submitted file.
 #[derive(Deserialize)]
 struct Load {
-    round_number: Option<u64>,
     is_trainable: bool,
     skipped_names: BTreeSet<String>,
     unloaded_names: BTreeSet<String>,
@@ -51,8 +50,7 @@ impl LoadRecords {
         sync_parent(&path).map_err(|error| FileError::new(&path, error))
     }
 
-    /// Returns the records of the latest round that has one, and those of no round. `None` means that
-    /// the model was not read.
+    /// Returns the records, or `None` if the model was not read.
     pub fn read(&self) -> Result<Option<Vec<String>>, FileError> {
         if !self.directory.is_dir() {
             return Ok(None);
@@ -79,9 +77,6 @@ impl LoadRecords {
                 loads.push((record, load));
             }
         }
-        // The round after an abort has the same model.
-        let last_round = loads.iter().filter_map(|(_, it)| it.round_number).max();
-        loads.retain(|(_, load)| load.round_number.is_none() || load.round_number == last_round);
         Ok(loads)
     }
 

@@ -75,7 +75,7 @@ pub enum ModelError {
     #[error("tensor {name:?} differs from {source_name:?}, to which the model ties it")]
     UntiedTensor { name: String, source_name: String },
     #[error(
-        "tensor {name:?}, which is shared with the other banks, has the values of {private_name:?}, which is local or skipped; untie them in the module, or keep both at the bank"
+        "tensor {name:?}, which is shared with the other banks, has the values of {private_name:?}, which is local or skipped; untie them in the module or give them different initial values, or keep both at the bank"
     )]
     PrivateCopy { name: String, private_name: String },
     #[error("tensor {name:?} is marked more than once, with different roles")]

@@ -12,6 +12,9 @@ impl Model {
     /// Fails if a changed shared tensor of `trained` is a copy of a private one, also transposed or
     /// reshaped, or if one is a range of the other's rows or columns. The private tensors are those
     /// that are declared local, and `skipped_names`, which the model need not have.
+    ///
+    /// Vectors, and tensors that are constant in the model, are exempt: the biases of two branches that
+    /// are added start equal and get equal gradients.
     pub fn check_private_copies(
         &self,
         trained: &[TensorView],
@@ -21,7 +24,11 @@ impl Model {
             .partition(|it| self.is_declared_local(&it.name) || skipped_names.contains(&*it.name));
         for private in private_tensors {
             for shared in &other_tensors {
-                if is_copy(private, shared)? && self.has_changed(shared)? {
+                if shared.shape.len() > 1
+                    && is_copy(private, shared)?
+                    && self.has_changed(shared)?
+                    && !self.get_tensor(&shared.name)?.is_constant()
+                {
                     return Err(ModelError::PrivateCopy {
                         name: shared.name.to_string(),
                         private_name: private.name.to_string(),
