@@ -62,7 +62,9 @@ def create_round(path, get_training_seconds):
         get_metric_ranges=dict,
         get_training_seconds=get_training_seconds,
     )
-    return proofgate.Round(native, SimpleNamespace(get_key=lambda: "bank"))
+    return proofgate.Round(
+        native, SimpleNamespace(get_key=lambda: "bank", get_directory=lambda: None)
+    )
 
 
 def count_batches(path, wrap_network, batch_limit, epoch_length=1, group=None):
