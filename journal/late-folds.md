@@ -21,7 +21,7 @@ The last row does **not** collapse under the rules of 0.5, although real machine
 | Question | Choice | Rejected, and why |
 |---|---|---|
 | When is a late fold overdue? | The leader decides from all replies: one site keeps a majority waiting, or nothing arrives for 16 hedge delays | Each coordinator deciding alone, as before: one whose site is in the pair takes all bytes from that site, and blames it for its own link. Naming nobody while bytes arrive: a node that trickles would never be replaced |
-| What makes a holder unreadable? | A failed direct read, after it was late or failed as an adder | The age of the fold, as before. A probe by the leader: a lying holder answers just that. Failed reads at two sites, which was built: a holder that serves one of the two readers is never marked, and with three hung holders the fault test had no upload after 120 s |
+| What makes a holder unreadable? | A failed direct read: the leader's probe of one byte, or an adder's read after the holder was late or failed | The age of the fold, as before. The probe alone: a lying holder answers just that. The adders' reads alone, which was built: they find one holder at a time, and three that dropped all calls took 80 to 105 s. Failed reads at two sites, which was built: a holder that serves one of the two readers is never marked, and with three hung holders the fault test had no upload after 120 s |
 | When is a node that has failed used again? | After some fold has succeeded, or if no other can add | After its avoidance of 1.5 s: each call to a hung node took 6 to 10 s to fail, so three of them took turns, and no direct read ran |
 | How many folds run beside an overdue one? | One, whose hedge delay doubles with each replacement | None: a hung adder deadlocks. A fixed delay: a slow rival of a hung fold never ends |
 | How does a coordinator learn what to cancel? | Each request lists the nonces that were given up | A list of the wanted ones: an old poll that arrives late would cancel a new job. Cancelling every job without a base once a fold is logged, which was built: it also cancels recounts |
@@ -40,4 +40,4 @@ Seconds from the deadline to the publication, on two cores of a busy machine. 0.
 
 ## Costs
 
-Two sites that hang at once are now found after 16 hedge delays, at least 8 s, instead of one. If their direct reads hang too, each takes another 10 s before the banks are asked again. A reducer keeps up to 64 MiB of ranges for 30 s instead of 3 s.
+Two sites that hang at once are now found after 16 hedge delays, at least 8 s, instead of one. If their direct reads hang too, it takes another 10 to 14 s before the banks are asked again. A reducer keeps up to 64 MiB of ranges for 30 s instead of 3 s.

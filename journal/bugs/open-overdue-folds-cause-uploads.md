@@ -7,5 +7,5 @@
   Those uploads share the links with the fold. A node apparently also accepts a body that it holds.
 - **Why no benchmark showed it:** The link overloads on one machine have folds that are small beside their bodies. Here one fold moves 66 MB over links that are full.
 - **Fix:** Only a failed direct read makes a holder unreadable, and one function decides for the banks and for the wait whether a body is missing. See [late-folds.md](../late-folds.md).
-- **Tests:** `limits::thin_links_of_all_coordinators_repeat_no_work` in the overload simulation, and `slow_fold_on_thin_links_of_all_coordinators_causes_no_upload` on real processes.
-- **Cost:** Holders that really hang are found later: after at least 8 s, and 10 s for each direct read.
+- **Tests:** `limits::thin_links_of_all_coordinators_repeat_no_work` in the overload simulation, and `slow_fold_on_thin_links_of_all_coordinators_causes_no_upload_or_ejection` on real processes.
+- **Cost:** Holders that really hang are found later: after at least 8 s, and 10 s for the direct reads.

@@ -102,6 +102,15 @@ impl ClusterHealth {
         self.get_silence(node) < NODE_DOWN_TIMEOUT
     }
 
+    /// Returns whether `node` has been silent for [`NODE_DOWN_TIMEOUT`] while the leader has heard others. A leader that
+    /// is starved, or has no lease, takes no heartbeat at all, not even its own.
+    pub fn is_known_down(&self, node: Principal) -> bool {
+        let own_delay = self.nodes.iter().map(|it| it.silence).min();
+        self.get_silence(node)
+            .saturating_sub(own_delay.unwrap_or_default())
+            >= NODE_DOWN_TIMEOUT
+    }
+
     pub(super) fn is_lagging(&self, node: Principal) -> bool {
         (self.nodes.iter()).any(|health| health.node == node && health.capabilities.is_lagging())
     }

@@ -31,7 +31,7 @@ pub(super) fn compute_max_read_count(sum_length: usize) -> usize {
 pub(super) struct FailureHistory {
     /// The end of each node's avoidance, and the number of avoidances since its latest success.
     avoidances: BTreeMap<Principal, (Duration, u32)>,
-    /// The nodes that have failed or been late, and then failed a direct read, since a fold last used their copies.
+    /// The nodes that have failed a direct read since a fold last used their copies.
     pub unreadable_holders: BTreeSet<Principal>,
     /// The nodes that have failed since the latest success of any fold.
     failed_nodes: BTreeSet<Principal>,
@@ -112,8 +112,9 @@ impl<'a> AdderSelection<'a> {
         rotation: usize,
     ) -> Self {
         let nodes = health.nodes.iter().map(|it| (it.node, it.is_upload_target));
-        let mut usable =
-            Vec::from_iter(nodes.filter(|&(node, _)| health.is_up(node) && !is_avoided(node)));
+        let mut usable = Vec::from_iter(
+            nodes.filter(|&(node, _)| !health.is_known_down(node) && !is_avoided(node)),
+        );
         let first_index = rotation.checked_rem(usable.len()).unwrap_or(0);
         usable.rotate_left(first_index);
         Self {

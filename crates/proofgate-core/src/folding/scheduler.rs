@@ -20,7 +20,7 @@ use crate::{
     closing::ClusterHealth,
     decision::{AcceptanceQueue, Decisions},
     state::{Attempt, AttemptStatus, CheckedFold, Phase, Round, RoundCommand},
-    timeouts::{Backoff, RETRY_DELAY, TICK_INTERVAL},
+    timeouts::{Backoff, CALL_TIMEOUT, RETRY_DELAY, TICK_INTERVAL},
 };
 
 /// The most folds that are running or on their way into the log.
@@ -46,6 +46,9 @@ pub struct FoldScheduler {
     failure_count: u32,
     retry_at: Duration,
     last_resort_at: Duration,
+    /// Whether a node has been late or has failed since the latest probes, and when the next may start.
+    needs_probes: bool,
+    probe_at: Duration,
     /// Set when the durable sum is wrong or unavailable, so that the next fold starts from the bodies.
     needs_recount: bool,
     handled_audit_failure_count: usize,
@@ -97,6 +100,8 @@ pub enum FoldAction {
 pub enum FoldEvent {
     /// The coordinators have replied.
     Replied(FoldOutcome),
+    /// The probe of this holder has failed. The event's id has no meaning.
+    ProbeFailed(Principal),
     /// The entry has been applied.
     Committed,
     /// The commit has failed. The entry may still commit later.
@@ -133,6 +138,23 @@ impl FoldScheduler {
     /// Returns the holders of unfolded bodies from which direct reads have failed. Lateness never adds one.
     pub fn get_unreadable_holders(&self) -> &BTreeSet<Principal> {
         &self.failures.unreadable_holders
+    }
+
+    /// Returns one unfolded body of each holder that is up, if a fold has met a late or failed node. The leader reads
+    /// a byte of each, which finds all holders that serve nothing at once. A fold would find them one by one.
+    pub fn take_probes(
+        &mut self,
+        round: &Round,
+        inputs: FoldInputs<'_>,
+        now: Duration,
+    ) -> BTreeMap<Principal, SubmissionId> {
+        if now < self.probe_at || !std::mem::take(&mut self.needs_probes) {
+            return BTreeMap::new();
+        }
+        self.probe_at = now + CALL_TIMEOUT;
+        let mut probes = BTreeMap::from_iter(list_unfolded_copies(round, inputs.queue));
+        probes.retain(|&node, _| inputs.health.is_up(node));
+        probes
     }
 
     /// Adds `plan` of an earlier leader to the pipeline, if it fits there. Returns what to ask the coordinators for.
@@ -190,11 +212,8 @@ impl FoldScheduler {
             self.record_event(event, inputs.registry, now);
         }
         self.drop_obsolete_folds(round, inputs.queue);
-        self.failures.unreadable_holders.retain(|&node| {
-            let unchecked = round.ledger.list_accepted(round.count_checked() as usize);
-            let mut attempts = unchecked.chain(inputs.queue.list_pending(round));
-            attempts.any(|attempt| attempt.holders.iter().any(|it| it.node == node))
-        });
+        (self.failures.unreadable_holders)
+            .retain(|&node| list_unfolded_copies(round, inputs.queue).any(|it| it.0 == node));
         let mut actions = self.list_commits(round);
         // A node falls silent without an event.
         self.wake_at = (!self.pipeline.is_empty()).then_some(now + TICK_INTERVAL);
@@ -207,7 +226,7 @@ impl FoldScheduler {
         let mut running = self.pipeline.iter().filter(|fold| fold.stored.is_none());
         running.find_map(|fold| {
             let mut nodes = fold.plan.collect_nodes();
-            nodes.retain(|&node| !health.is_up(node));
+            nodes.retain(|&node| health.is_known_down(node));
             (!nodes.is_empty())
                 .then_some((fold.id, FoldEvent::Replied(FoldOutcome::Overdue(nodes))))
         })
@@ -219,12 +238,17 @@ impl FoldScheduler {
         registry: &NodeRegistry,
         now: Duration,
     ) {
+        if let FoldEvent::ProbeFailed(node) = event {
+            self.failures.unreadable_holders.insert(node);
+            return;
+        }
         self.seal_id.take_if(|seal_id| *seal_id == id);
         let mut folds = self.pipeline.iter_mut().chain(&mut self.stragglers);
         let Some(fold) = folds.find(|fold| fold.id == id) else {
             return;
         };
         match event {
+            FoldEvent::ProbeFailed(_) => {}
             FoldEvent::CommitFailed => fold.is_committing = false,
             FoldEvent::Committed => self.pipeline.retain(|fold| fold.id != id),
             FoldEvent::Replied(FoldOutcome::Stored(stored)) => {
@@ -235,6 +259,7 @@ impl FoldScheduler {
                 self.promote_straggler(id);
             }
             FoldEvent::Replied(FoldOutcome::Overdue(nodes)) => {
+                self.needs_probes = true;
                 let new_nodes = nodes.into_iter().filter(|&it| fold.late_nodes.insert(it));
                 new_nodes.for_each(|node| self.failures.avoid_node(node, now));
                 if let Some(index) = self.pipeline.iter().position(|fold| fold.id == id) {
@@ -245,6 +270,8 @@ impl FoldScheduler {
             FoldEvent::Replied(FoldOutcome::Failed(errors)) => {
                 for error in errors {
                     self.failures.record_error(error, registry, now);
+                    self.needs_probes |=
+                        matches!(error, FoldError::Holder(_) | FoldError::Unreadable(_));
                     self.needs_recount |= error == FoldError::BaseMissing;
                     if matches!(error, FoldError::BaseMissing | FoldError::NoMajority) {
                         self.retry_at = now + RETRY_BACKOFF.compute_delay(self.failure_count);
@@ -432,7 +459,8 @@ impl FoldScheduler {
     }
 
     /// Returns a holder to read directly while the folds are idle: it may serve bodies although it returns no sums, or
-    /// although its heartbeats do not reach the leader. One is tried at a time, so that a lost one blocks only its own bodies.
+    /// although its heartbeats do not reach the leader. One is tried at a time, so that a lost one blocks only its own bodies, and
+    /// one that is known to be unreadable comes last.
     fn select_last_resort(
         &self,
         round: &Round,
@@ -446,7 +474,10 @@ impl FoldScheduler {
         (unchecked.chain(bodies.iter().copied()))
             .flat_map(|attempt| attempt.holders.iter().map(|holder| holder.node))
             .filter(|_| is_idle)
-            .min_by_key(|&node| self.failures.get_avoidance_end(node))
+            .min_by_key(|&node| {
+                let is_unreadable = self.get_unreadable_holders().contains(&node);
+                (is_unreadable, self.failures.get_avoidance_end(node))
+            })
     }
 
     /// Returns the next fold, on top of the pipeline, with the hedge delay of this leader.
@@ -516,6 +547,16 @@ fn list_foldable<'a>(
     queue: &'a AcceptanceQueue,
 ) -> impl Iterator<Item = &'a Attempt> {
     (queue.list_pending(round)).filter(|attempt| queue.list_holders(attempt).next().is_some())
+}
+
+/// Lists the holder and the submission of each copy in the log that no checked fold has.
+fn list_unfolded_copies<'a>(
+    round: &'a Round,
+    queue: &'a AcceptanceQueue,
+) -> impl Iterator<Item = (Principal, SubmissionId)> {
+    let unchecked = round.ledger.list_accepted(round.count_checked() as usize);
+    (unchecked.chain(queue.list_pending(round)))
+        .flat_map(|attempt| attempt.holders.iter().map(|it| (it.node, attempt.id)))
 }
 
 /// Returns whether `round` is closed, and each of its pending submissions waits only for a fold.

@@ -136,6 +136,21 @@ fn late_fold_is_overdue_only_if_one_site_delays_it_or_nothing_arrives_for_long()
 }
 
 #[test]
+fn leader_that_takes_no_heartbeat_replaces_no_fold() {
+    let mut scenario = Scenario::start();
+    scenario.start_fold();
+    scenario.leader.now += timeouts::NODE_LOST_TIMEOUT;
+    for node in &mut scenario.leader.health.nodes {
+        node.silence = timeouts::NODE_LOST_TIMEOUT;
+    }
+    assert!(scenario.step(None).is_none());
+    for node in &mut scenario.leader.health.nodes {
+        node.silence = std::time::Duration::ZERO;
+    }
+    assert!(scenario.step(None).is_none());
+}
+
+#[test]
 fn failed_polls_discard_no_fold() {
     let mut tally = create_tally(4);
     let replies = [
@@ -180,14 +195,15 @@ fn one_coordinator_can_neither_fail_a_fold_nor_choose_the_blame() {
         let mut tally = create_tally(4);
         let mut record = |id, reply| tally.record_reply(CoordinatorId(id), Some(reply));
         assert_eq!(record(1, lie), None);
-        record(2, report_late(culprit));
-        record(3, report_late(culprit));
-        let expected = FoldOutcome::Overdue([culprit].into());
-        assert_eq!(record(4, report_late(culprit)), Some(expected));
-        let outcomes =
+        let overdue = Some(FoldOutcome::Overdue([culprit].into()));
+        let late = [2, 3, 4].map(|id| record(id, report_late(culprit)));
+        assert_eq!((&late[0], &late[2]), (&None, &overdue));
+        let [first, second, last] =
             [2, 3, 4].map(|id| record(id, sign_fold(CoordinatorId(id), describe("sum"))));
-        let is_stored = |it| matches!(it, Some(FoldOutcome::Stored(_)));
-        assert_eq!(outcomes.map(is_stored), [false, false, true]);
+        for outcome in [&late[1], &first, &second] {
+            assert!(outcome.is_none() || *outcome == overdue, "{outcome:?}");
+        }
+        assert!(matches!(last, Some(FoldOutcome::Stored(_))), "{last:?}");
     }
 }
 

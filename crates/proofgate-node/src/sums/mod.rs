@@ -13,6 +13,6 @@ mod sourced;
 
 pub(crate) use increment::{FoldComputation, OpenCalls, find_sum};
 pub use messages::{BodySource, ComputeFold, FoldJob, ReduceRange, SumRange};
-pub(crate) use ranges::{MAX_RANGE_BYTES, check_blocks};
+pub(crate) use ranges::{MAX_RANGE_BYTES, check_blocks, retry_once};
 pub(crate) use reducer::{LocalHolder, Reducer};
 pub(crate) use sourced::SourcedSums;

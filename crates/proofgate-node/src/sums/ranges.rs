@@ -40,7 +40,7 @@ pub(crate) fn check_blocks(parameters: &Parameters, blocks: &Range<usize>) -> Re
 }
 
 /// Runs `call` for one range, and again if its connection fails, which would otherwise discard all ranges of a fold.
-pub(super) async fn retry_once<T, F: Future<Output = Result<T, Status>>>(
+pub(crate) async fn retry_once<T, F: Future<Output = Result<T, Status>>>(
     call: impl Fn() -> F,
 ) -> Result<T, Status> {
     match call().await {

@@ -82,7 +82,7 @@ async fn add_bodies(client: Client, parameters: Parameters, job: Arc<FoldJob>) -
     Ok(run_computation(length, move || Bytes::from(sum.encode())).await)
 }
 
-/// Fails if the holder sends nothing for `CALL_TIMEOUT`, which is the only way in which time makes a holder unreadable.
+/// Fails if the holder sends nothing for `CALL_TIMEOUT`.
 async fn read_masked_update(
     client: &Client,
     parameters: Parameters,

@@ -381,6 +381,21 @@ async fn bodies_are_read_directly_if_their_holders_send_heartbeats_but_no_sums()
 }
 
 #[tokio::test]
+async fn banks_upload_again_if_no_adder_reaches_the_holders_of_their_verified_bodies() {
+    let cluster = start_cluster(Setup::new(4, 3)).await;
+    let round = cluster.open_round().await;
+    let honest = round.verify_unfolded().await;
+    let holders = cluster.nodes.list_nodes(Role::Ingest);
+    block_calls(&cluster, &cluster.list_all_nodes(), &holders);
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    // The first bank has left, so the round ends only if it gives that body up.
+    round.expect_receipts(&honest[1..]).await;
+    round.finish().await;
+    round.expect_refusal(&honest[0], "body_missing").await;
+    cluster.assert_no_exits();
+}
+
+#[tokio::test]
 async fn coordinators_verify_if_the_verifiers_reach_no_holder() {
     let cluster = start_cluster(Setup::new(4, 3)).await;
     let [verifiers, holders] =

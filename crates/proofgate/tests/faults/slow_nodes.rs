@@ -69,8 +69,15 @@ async fn thin_link_is_found_at_the_first_upload_to_another_node() {
 
 /// The fold of one body takes over 6 s on each coordinator's link, which is ten times its hedge delay.
 #[tokio::test]
-async fn slow_fold_on_thin_links_of_all_coordinators_causes_no_upload() {
-    let cluster = start_cluster(BODY_DIMENSION).await;
+async fn slow_fold_on_thin_links_of_all_coordinators_causes_no_upload_or_ejection() {
+    // The coordinators of the holders' sites take the whole sum from their own site.
+    let mut setup = Setup::new(4, 4);
+    (
+        setup.dimension,
+        setup.topology.sites,
+        setup.topology.verifiers,
+    ) = (BODY_DIMENSION, 4, 4);
+    let cluster = Cluster::start_with(setup, |it| it.nodes.enable_partitions().unwrap()).await;
     cluster.open_round().await;
     cluster.arm_failpoint(ANY_NODE, "fold", "fail");
     let release_fold = async {
@@ -83,6 +90,11 @@ async fn slow_fold_on_thin_links_of_all_coordinators_causes_no_upload() {
     };
     tokio::join!(submit_update(&cluster), release_fold);
     assert!(!cluster.has_fired(ANY_NODE, "body_stored"));
+    for node in cluster.list_coordinators() {
+        let path = cluster.nodes.get_directory().get_node(node).get_log_path();
+        let log = std::fs::read_to_string(path).unwrap();
+        assert!(!log.contains("UnreadableBodies"), "{log}");
+    }
     cluster.assert_no_exits();
 }
 

@@ -6,7 +6,7 @@ use proofgate_core::{
     MAX_TASK_COUNT, Principal, Role, TaskId,
     closing::NodeHealth,
     detector::Capabilities,
-    timeouts::{HEARTBEAT_INTERVAL, QUIET_TICK_INTERVAL, Timeouts},
+    timeouts::{HEARTBEAT_INTERVAL, NODE_DOWN_TIMEOUT, QUIET_TICK_INTERVAL, Timeouts},
 };
 use proofgate_proto::status::Alarm;
 use tokio::time::Instant;
@@ -117,9 +117,23 @@ impl Pool {
         } else {
             Kind::Verifier
         };
+        self.discount_own_delay();
         self.nodes.insert((node, kind), (Instant::now(), heartbeat));
         self.nodes
             .retain(|_, (silent_since, _)| silent_since.elapsed() < FORGET_AFTER);
+    }
+
+    /// Takes the time in which this leader took no heartbeat at all out of the silence of the nodes that were up. It was
+    /// starved or had no lease, and its first views would otherwise call all those lost that have yet to reach it again.
+    fn discount_own_delay(&mut self) {
+        let silences = self.nodes.values().map(|it| it.0.elapsed());
+        let delay = silences.fold(self.started_at.elapsed(), Duration::min);
+        if delay >= Timeouts::from_round_trip_ms(0).node_suspect {
+            for (silent_since, _) in self.nodes.values_mut() {
+                *silent_since +=
+                    delay * u32::from(silent_since.elapsed() < delay + NODE_DOWN_TIMEOUT);
+            }
+        }
     }
 
     /// Starts the silence of `node` when its next heartbeat is due, which is later if `view` is quiet or has long queues.
@@ -168,6 +182,21 @@ pub(super) fn get_elapsed_ms(instant: Instant) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn time_in_which_the_leader_takes_no_heartbeat_is_no_silence() {
+        let mut pool = Pool::from_view(&ReceivedView::default());
+        let [dead, healthy, first] = [1, 2, 3].map(|id| Principal::new(Role::Verifier, id));
+        pool.record_heartbeat(dead, Heartbeat::default());
+        for _ in 0..20 {
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+            pool.record_heartbeat(healthy, Heartbeat::default());
+        }
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        pool.record_heartbeat(first, Heartbeat::default());
+        let silences = [dead, healthy].map(|it| pool.nodes[&(it, Kind::Verifier)].0.elapsed());
+        assert_eq!(silences.map(|it| it.as_secs()), [7, 0]);
+    }
 
     #[test]
     fn only_an_ingest_role_reports_an_upload_backlog() {

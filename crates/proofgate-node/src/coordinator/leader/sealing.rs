@@ -8,19 +8,25 @@ use futures::{
     stream::{self, AbortHandle, SelectAll, abortable},
 };
 use proofgate_core::{
-    Member,
+    Body, Member, Principal,
     folding::{
         FoldAction, FoldEvent, FoldInputs, FoldOutcome, FoldPlan, FoldReply, FoldScheduler,
         FoldTally,
     },
     state::{ClusterState, Command, Round, RoundCommand},
-    timeouts::RETRY_DELAY,
+    timeouts::{CALL_TIMEOUT, RETRY_DELAY},
 };
 use proofgate_proto::get_endpoint;
+use proofgate_transport::Code;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Leader;
-use crate::{coordinator::folds::MAX_JOB_COUNT, failpoint, sums::ComputeFold};
+use crate::{
+    coordinator::folds::MAX_JOB_COUNT,
+    failpoint,
+    rpc::ReadBody,
+    sums::{ComputeFold, retry_once},
+};
 
 impl Leader {
     pub(super) async fn seal_rounds(self: Arc<Self>) -> Infallible {
@@ -73,6 +79,19 @@ impl Leader {
                     }
                 }
                 actions.extend(scheduler.step(round, inputs, event.take(), now));
+                let body_length = Body::get_length(&round.to_context().parameters);
+                for (holder, submission) in scheduler.take_probes(round, inputs, now) {
+                    let request = ReadBody {
+                        round: round.get_id(),
+                        submission,
+                        offset: body_length as u64 - 1,
+                    };
+                    let failure = self
+                        .probe_holder(holder, request)
+                        .into_stream()
+                        .filter_map(ready);
+                    events.push(failure.map(|it| (0, it)).boxed());
+                }
                 (actions, FoldScheduler::get_trigger(round, &queue))
             };
             let Some((actions, trigger)) = applied.inspect_round(number, step) else {
@@ -116,6 +135,18 @@ impl Leader {
                 () = applied.acceptance_deferred.notified() => {}
             }
         }
+    }
+
+    /// Returns an event if `holder` does not answer `request`. One that lacks the body logs that loss itself.
+    async fn probe_holder(&self, holder: Principal, request: ReadBody) -> Option<FoldEvent> {
+        let (client, endpoint) = (
+            &self.coordinator.node.sum_client,
+            self.build_view().find_endpoint(holder)?,
+        );
+        let read = retry_once(|| client.call_bulk(&endpoint, request.clone(), CALL_TIMEOUT));
+        let status = read.await.err().filter(|it| it.code() != Code::NotFound)?;
+        tracing::warn!(%holder, cause = status.message(), "cannot read a body from its holder");
+        Some(FoldEvent::ProbeFailed(holder))
     }
 
     async fn commit_sum(&self, number: u64, commands: Vec<RoundCommand>) -> FoldEvent {
