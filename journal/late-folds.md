@@ -33,11 +33,15 @@ A rival keeps all of its reads after the deadline. A smaller one would win soone
 
 Seconds from the deadline to the publication, on two cores of a busy machine. 0.5 is a release build whose cores also compiled, and the new code a development build.
 
-| Workload | 0.5 | Now |
-|---|---|---|
-| `thin_coordinator_links.toml` | 82, 160, 195 (13 banks proved too late) | 47 |
-| `large_sums_on_thin_links.toml` | 60, 69, 113 | 31 |
+| Workload | 0.5 | The first version | The final one, on a machine with a load of twice its cores |
+|---|---|---|---|
+| `thin_coordinator_links.toml` | 82, 160, 195 (13 banks were late) | 47; the banks sent 582 MB | Two invalid runs, in which 59 and 36 banks were late. The checker blamed the service for one of the 59 |
+| `large_sums_on_thin_links.toml` | 60, 69, 113 | 31; 124 MB | 37, 40; 124 MB |
+| `slow_nodes/site_of_six.toml`: turnaround, on five cores of the eight that it needs | 71 to over 160, on another machine | 11.7, 3.4; with the site dead, 2.3 | 7.0 |
+
+The real round was not run again. With 600 banks of 500,000 parameters, eight ingest nodes of 40 Mbit/s and coordinators of 20, one run was published after 46 s, where the bodies need 27 s. The banks sent 872 MB for about 840.
+Its leader resigned once and an ingest node was marked as slow, although nothing had failed.
 
 ## Costs
 
-Two sites that hang at once are now found after 16 hedge delays, at least 8 s, instead of one. If their direct reads hang too, it takes another 10 to 14 s before the banks are asked again. A reducer keeps up to 64 MiB of ranges for 30 s instead of 3 s.
+Two sites that hang at once are now found after 16 hedge delays, at least 8 s, instead of one. If their direct reads hang too, it takes another 10 to 14 s before the banks are asked again. If a firewall drops the packets from the coordinators to eight ingest nodes, a round of 15 s is published after 44 s. That took 16 s in 0.5, and 385 s before the probes, as a tester (a model) found. A reducer keeps up to 64 MiB of ranges for 30 s instead of 3 s.
