@@ -97,6 +97,9 @@ fn follow_orders(
         Arc::make_mut(&mut position.attachments).apply_operation(&order.operation);
         match &order.operation {
             Operation::SetSizes(sizes) => position.has_sizes = sizes.is_some(),
+            Operation::RotateKey(bank, _) if position.banks.contains(bank) => {
+                position.rotation_count += 1
+            }
             Operation::Enroll(banks) => {
                 Arc::make_mut(&mut position.banks).extend(banks.iter().map(|it| it.0))
             }

@@ -140,12 +140,14 @@ impl Ledger {
     /// Charges the level `level_index` of `level_count`, whose total is `charge`, and returns the digits to send.
     ///
     /// A level keeps its first `digits`, which the file at `path` holds. The rounds that repeat it have the same banks,
-    /// so their sums are equal, and any number of aborts reveals and costs as much as none.
+    /// so their sums are equal, and any number of aborts reveals and costs as much as none. After a new key, which
+    /// `rotation_count` shows, its holder may answer otherwise, and repeated noise would cancel; the level is then paid again.
     pub(crate) fn charge_level(
         &self,
         policy: &PolicySource,
         mut charge: Charge,
         [level_index, level_count]: [u64; 2],
+        rotation_count: u64,
         path: &Path,
         digits: Vec<i16>,
     ) -> Result<Vec<i16>, Error> {
@@ -154,13 +156,19 @@ impl Ledger {
         };
         let _lock = self.acquire_lock()?;
         let answer = match storage::read_record::<LevelAnswer>(path)? {
-            Some(saved) if saved.level_index == level_index => saved,
-            Some(saved) if saved.level_index > level_index => {
+            Some(saved)
+                if (saved.level_index, saved.rotation_count) == (level_index, rotation_count) =>
+            {
+                saved
+            }
+            Some(saved)
+                if (saved.level_index, saved.rotation_count) > (level_index, rotation_count) =>
+            {
                 let message =
                     "another process of this bank has answered a later round of the training";
                 return Err(QueryError(message.into()).into());
             }
-            // If the file is lost, the ledger may have this level already. Its new noise is then paid for again.
+            // After a new key or a lost file, the ledger may have this level already. Its new noise is then paid for again.
             _ => {
                 let mut entries = self.list_entries()?.into_iter();
                 let earlier = entries.find(|it| it.query == charge.entry.query);
@@ -168,6 +176,7 @@ impl Ledger {
                 let earlier_count = (paid_share * level_count as f64).round() as u64;
                 LevelAnswer {
                     level_index,
+                    rotation_count,
                     paid_count: earlier_count.max(level_index) + 1,
                     digits,
                 }
@@ -187,7 +196,66 @@ impl Ledger {
 #[derive(Serialize, Deserialize)]
 struct LevelAnswer {
     level_index: u64,
+    rotation_count: u64,
     /// The number of levels that the training has cost, with this one.
     paid_count: u64,
     digits: Vec<i16>,
+}
+
+#[cfg(test)]
+mod tests {
+    use proofgate_query::QueryPolicy;
+
+    use super::*;
+
+    #[test]
+    fn level_repeats_its_digits_or_is_paid_again() {
+        let directory = tempfile::tempdir().unwrap();
+        let (ledger, path) = (
+            Ledger(directory.path().join("ledger.json")),
+            directory.path().join("level.bin"),
+        );
+        let policy = PolicySource::Fixed(QueryPolicy {
+            allow: vec![QueryKind::Trees],
+            ..QueryPolicy::default()
+        });
+        let rho = Some(0.25);
+        let entry = LedgerEntry {
+            query: Digest::default(),
+            kind: QueryKind::Trees,
+            rho,
+            round: 1,
+            announcement: Digest::default(),
+            banks: None,
+        };
+        let charge = Charge {
+            entry,
+            required_rho: rho,
+            max_records: u64::MAX,
+        };
+        // Returns the digit to send, and the number of paid levels.
+        let charge_level = |level_index, rotation_count, digit| {
+            let sent = ledger.charge_level(
+                &policy,
+                charge.clone(),
+                [level_index, 4],
+                rotation_count,
+                &path,
+                vec![digit],
+            );
+            Some((
+                sent.ok()?[0],
+                ledger.list_entries().unwrap()[0].rho.unwrap() * 16.0,
+            ))
+        };
+        assert_eq!(charge_level(0, 0, 1), Some((1, 1.0)));
+        assert_eq!(charge_level(0, 0, 2), Some((1, 1.0)));
+        assert_eq!(charge_level(0, 1, 3), Some((3, 2.0)));
+        assert_eq!(charge_level(0, 1, 4), Some((3, 2.0)));
+        assert_eq!(charge_level(0, 0, 5), None);
+        std::fs::remove_file(&path).unwrap();
+        assert_eq!(charge_level(0, 1, 6), Some((6, 3.0)));
+        assert_eq!(charge_level(1, 1, 7), Some((7, 4.0)));
+        assert_eq!(charge_level(0, 1, 8), None);
+    }
 }

@@ -24,6 +24,8 @@ pub(crate) struct AskedQuery {
     pub first_round: u64,
     /// The roster of the round.
     pub banks: Arc<BTreeSet<BankId>>,
+    /// It changes with any key of the roster.
+    pub rotation_count: u64,
 }
 
 /// Returns the query of `announcement`, whose orders have led to `position`.
@@ -64,6 +66,7 @@ fn read_query(
         query: query?,
         first_round,
         banks: position.banks.clone(),
+        rotation_count: position.rotation_count,
     }))
 }
 

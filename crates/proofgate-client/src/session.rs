@@ -363,6 +363,8 @@ pub(crate) struct ChainPosition {
     pub(crate) head: Digest,
     pub(crate) attachments: Arc<Attachments>,
     pub(crate) has_sizes: bool,
+    /// The number of orders that have given one of `banks` another key.
+    pub(crate) rotation_count: u64,
     pub(crate) banks: Arc<std::collections::BTreeSet<proofgate_core::BankId>>,
 }
 

@@ -104,11 +104,13 @@ impl Bank {
             answer_path = Some(path.clone());
             let (bank, level_count) = (self.clone(), asked.asked.query.count_rounds());
             let level = [level_count - training.count_remaining_rounds(), level_count];
+            let rotation_count = asked.asked.rotation_count;
             let mut values = run_blocking(move || {
                 Ledger::new(&bank.0.session).charge_level(
                     &bank.0.policy,
                     charge,
                     level,
+                    rotation_count,
                     &path,
                     values?,
                 )
