@@ -41,6 +41,21 @@ async fn join_round(cluster: &Cluster, bank: &Bank) -> BTreeSet<BlobRef> {
     BTreeSet::from_iter(cluster.take_blob_reads())
 }
 
+/// Does the same for a bank that reads the model, and then `optimizer_state` in the background.
+async fn join_round_until_read(
+    cluster: &Cluster,
+    bank: &Bank,
+    optimizer_state: BlobRef,
+) -> BTreeSet<BlobRef> {
+    let reads = RefCell::new(join_round(cluster, bank).await);
+    wait_until(|| {
+        reads.borrow_mut().extend(cluster.take_blob_reads());
+        reads.borrow().contains(&optimizer_state)
+    })
+    .await;
+    reads.take()
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_bank_that_follows_the_rounds_reads_only_their_steps() {
     let (cluster, founder) = start_cluster().await;
@@ -100,13 +115,14 @@ async fn a_bank_that_missed_rounds_reads_their_steps_or_else_the_model() {
         for _ in 0..missed_count {
             certificates.push(run_round(&cluster, &founder).await);
         }
-        let expected = match is_derived {
-            true => {
-                BTreeSet::from_iter(certificates.iter().flat_map(Certificate::get_compact_step))
-            }
-            false => [certificates.pop().unwrap().state.model].into(),
-        };
-        assert_eq!(join_round(&cluster, &absent).await, expected);
+        if is_derived {
+            let steps = certificates.iter().flat_map(Certificate::get_compact_step);
+            assert_eq!(join_round(&cluster, &absent).await, steps.collect());
+        } else {
+            let state = certificates.pop().unwrap().state;
+            let reads = join_round_until_read(&cluster, &absent, state.optimizer_state).await;
+            assert_eq!(reads, [state.model, state.optimizer_state].into());
+        }
     }
 }
 
@@ -151,16 +167,7 @@ async fn a_certified_step_that_does_not_give_the_certified_model_is_not_used() {
         service.open_round();
         certificate.state
     };
-    // The bank then lacks the optimizer state, which it reads in the background.
-    let reads = RefCell::new(join_round(&cluster, &founder).await);
-    wait_until(|| {
-        reads.borrow_mut().extend(cluster.take_blob_reads());
-        reads.borrow().contains(&state.optimizer_state)
-    })
-    .await;
+    let reads = join_round_until_read(&cluster, &founder, state.optimizer_state).await;
     let step = earlier.get_compact_step().unwrap();
-    assert_eq!(
-        reads.take(),
-        [step, state.model, state.optimizer_state].into()
-    );
+    assert_eq!(reads, [step, state.model, state.optimizer_state].into());
 }

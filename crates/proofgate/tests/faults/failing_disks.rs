@@ -101,7 +101,7 @@ async fn coordinators_take_over_from_full_ingest_nodes() {
     cluster.assert_no_exits();
 }
 
-/// The coordinators are drained, so no other node could take the bodies.
+/// The coordinators are drained, so they would take bodies only if the ingest nodes could not.
 #[tokio::test]
 async fn ingest_nodes_with_memory_need_no_disk() {
     let list_nodes = |cluster: &Cluster| cluster.nodes.list_nodes(Role::Ingest);
@@ -120,6 +120,13 @@ async fn ingest_nodes_with_memory_need_no_disk() {
         cluster.wait_for_alarm("disk_error", Some(node)).await;
     }
     cluster.run_round().await;
+    let leader = cluster.wait_for_leader().await;
+    let status = cluster.nodes.get_status(leader).await.unwrap();
+    let targets = status.nodes.iter().filter(|it| it.is_ingest);
+    assert_eq!(
+        Vec::from_iter(targets.map(|it| it.node)),
+        list_nodes(&cluster)
+    );
     cluster.assert_no_exits();
 }
 
@@ -175,6 +182,8 @@ async fn body_window_waits_while_the_disk_of_every_upload_target_hangs() {
     for coordinator in cluster.list_coordinators() {
         cluster.operate(Operation::Drain(coordinator)).await;
     }
+    // Otherwise the drained coordinators would replace the ingest nodes.
+    cluster.arm_failpoint("coordinator", "proof_write", "fail");
     let round = cluster.open_round().await;
     let honest = round.prove_honest();
     for proven in &honest {
