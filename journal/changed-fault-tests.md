@@ -366,8 +366,8 @@ Three models, which had written none of the changes, read them.
 | `no_sum_of_a_training_lacks_a_bank` | **A changed promise:** a repeated level is free. No test then showed that the sent digits repeat, so `level_repeats_its_digits_*` was added |
 | `test_a_copy_is_refused_after_a_skip_through_another_model_object` | Stricter: an acceptance became a refusal |
 | `conftest.py` | It clears the records of loads between tests, which changes no assertion, but hides interference between the loads of one process |
-| `one_coordinator_can_neither_fail_a_fold_nor_choose_the_blame` | **Weaker:** two replies could fail the fold or blame the victim |
-| `banks_upload_again_if_their_holders_send_heartbeats_but_no_sums` | Now `bodies_are_read_directly_*`, and stricter for its fault. It no longer covers a repeated upload |
+| `one_coordinator_can_neither_fail_a_fold_nor_choose_the_blame` | **Weaker:** two replies could fail the fold or blame the victim. Its author then restored a check of every outcome |
+| `banks_upload_again_if_their_holders_send_heartbeats_but_no_sums` | Now `bodies_are_read_directly_*`, and stricter for its fault. It no longer covered a repeated upload, which `banks_upload_again_if_no_adder_reaches_*` now does |
 | `simulation/folds.rs` | **Slightly weaker:** a plan with a revoked adder is a failed fold, and no panic |
 | `scenarios/folding.rs`, the overload simulation, the tests of connection capacity | Stricter |
 | `coordinator_reserves_space_*` | Equivalent: it reads the reserve at an ingest node, which copies the coordinator's |
@@ -379,3 +379,4 @@ No second reader has checked these later changes:
 | `body_window_waits_while_the_disk_of_every_upload_target_hangs` | It failed once drained coordinators [replaced missing ingest nodes](bugs/drains-stall-after-a-revocation.md), since the round no longer stalled. Their writes of proofs now fail too; the assertions are the same |
 | `ingest_nodes_with_memory_need_no_disk` | For the same reason, it also asserts that the ingest nodes are still the upload targets |
 | `a_bank_that_missed_rounds_reads_their_steps_or_else_the_model` | It failed under load if the background read of the optimizer state came before its check. It now awaits that read, and expects it |
+| `retention_deletes_old_models_and_keeps_every_certificate` | Its second export passes over expired rounds, so it now expects exit status 1 and that gap |

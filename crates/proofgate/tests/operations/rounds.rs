@@ -235,7 +235,11 @@ async fn retention_deletes_old_models_and_keeps_every_certificate() {
     );
     shell.run_script("proofgate audit fetch --round 4 --output round.audit");
 
-    cluster.run_operator("export --output export");
+    shell.expect_exit(
+        "proofgate operator export --output export",
+        1,
+        "the audit bundles of",
+    );
     assert_eq!(
         shell.read_json("cat export/certificates.json")["certificates"]
             .as_array()
