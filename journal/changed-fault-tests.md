@@ -363,7 +363,7 @@ Three models, which had written none of the changes, read them.
 |---|---|
 | Three tests of exports over expired rounds | As strict. They admit a failure only if every gap is one that was a warning before. `an_export_names_the_rounds_that_have_expired_*` is stricter |
 | `approvals.rs`, `task_faults.rs`, `certificates.rs`, `formats.rs` | As strict, or with further cases |
-| `no_sum_of_a_training_lacks_a_bank` | **A changed promise:** a repeated level is free. No test then showed that the sent digits repeat, so `level_repeats_its_digits_*` was added |
+| `no_sum_of_a_training_lacks_a_bank` | **A changed promise:** a repeated level is free. No test then showed that the sent digits repeat, so `level_repeats_its_digits_or_is_paid_again` was added |
 | `test_a_copy_is_refused_after_a_skip_through_another_model_object` | Stricter: an acceptance became a refusal |
 | `conftest.py` | It clears the records of loads between tests, which changes no assertion, but hides interference between the loads of one process |
 | `one_coordinator_can_neither_fail_a_fold_nor_choose_the_blame` | **Weaker:** two replies could fail the fold or blame the victim. Its author then restored a check of every outcome |
