@@ -28,7 +28,27 @@ Stopping a random process of the test for 0.2 to 1.6 s, about once in two second
 | After a stall of 1 s, a waiting rank moved to the partner on an old answer, while the sender stayed | Answers are dropped during a wait, and a waiting rank stalls 1 s later than the sender |
 | A sender that had paused for 0.5 s lost its turn after it had recovered, since its mean over 1 s was low | Its latest sample must be slow too |
 
-A sender that is silent for a second still gives way, also if the whole bank was paused. Two ranks whose turns come at the same moment at two nodes can swap places, at doubling intervals.
+Two ranks whose turns come at the same moment at two nodes can swap places, at doubling intervals.
 
 With the fixes, the same pauses failed 5 of 46 runs, under more load. In two, the whole bank had paused for over a second, and the sender changed. In three, no other rank sent a quarter of the body, but the first sent
-about 1.6 bodies. The probable cause is that it left a paused node, while its proxy still sent the closed tunnel's buffer. The test is unchanged, and so still fails after such a pause.
+about 1.6 bodies. The probable cause is that it left a paused node, while its proxy still sent the closed tunnel's buffer.
+
+## A pause of the whole bank
+
+Such stops, beside a build on three cores, failed 4 of 16 runs, each with a second sender. Stops of 0.6 to 0.9 s sufficed.
+
+| Cause | Fix | Test |
+|---|---|---|
+| A waiting call sends nothing, so the node gave the turn to a rank that was as stopped as the sender. Each arrival also ended a sample, however short | The node aborts the waiting calls 250 ms before the turn would end. Their ranks call again, as those of release 0.5 do too. The turn ends only if the sender is slow for 250 ms after that | `pause_ends_the_turn_only_if_a_waiter_runs_meanwhile` |
+| The sender woke up, read old statuses in which the node had waited for a second, and replaced its connection. That passed the turn on | It must itself have seen the node wait for 0.5 s | `pause_of_all_ranks_changes_no_sender`, which failed in 1 of 2 runs without this fix |
+| A rank that left its first node before any answer never asked it again, and sent the whole body elsewhere. Two of 40 runs had such byte counts; the cause is by reading | That node stays outdated until it answers | `upload_returns_to_the_sender_at_a_node_that_it_left_before_any_answer` |
+
+**Cost:** A rank that arrives behind a slow sender takes over 250 ms later, and any other takeover one round trip later.
+
+With the first two fixes, 3 of 40 runs failed, and 3 of 72 at nine tests on three cores. The logs of the latter show the documented behavior, and a wrong premise of the test:
+
+- In two, the link carried under 2 Mbit/s while the other ranks ran. It sleeps after each chunk, so it loses every delay of the test's thread.
+- In one, the node had stopped for 1.2 s, and the first rank moved to the partner. Its link sent 1.9 MB of a body of 1.16 MB: a second of bytes into the stopped node, the unfinished block, and the closed tunnel's buffer.
+
+The test keeps its limits. It now measures the delays of its thread and of every node, and repeats a failed attempt, twice at most, only if one exceeded 125 ms. With all fixes, 24 of 24 runs with stops passed, one of them at its second attempt.
+Subtracting the bytes that a link sent without an answer was rejected, since the closed tunnel of a needlessly replaced sender has such bytes too.

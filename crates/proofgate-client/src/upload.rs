@@ -11,7 +11,7 @@ use proofgate_core::{
     timeouts::{BASE_BODY_WINDOW, Backoff, STALL_TIMEOUT},
 };
 use proofgate_dataplane::body::{BLOCK_BYTES, BodyReader, call_upload};
-use proofgate_proto::upload::{Credit, EAGER_BYTES, Upload, UploadStatus};
+use proofgate_proto::upload::{Credit, EAGER_BYTES, STATUS_INTERVAL, Upload, UploadStatus};
 use proofgate_transport::{Code, ConnectionHandle, Endpoint, Status, is_connection_failure};
 use tokio::{
     sync::{Notify, watch},
@@ -270,7 +270,7 @@ impl BankUpload<'_> {
             }
             let has_status = !is_query && self.record.lock().updated_at != status_time;
             match result {
-                // Another sender has taken the body over, or has left wrong bytes. This one waits for its next turn.
+                // Another sender has taken the body over, is slow, or has left wrong bytes. This one waits for its next turn.
                 Err(status) if status.code() == Code::Aborted && has_status => {
                     (self.state.lock()).record_status(None, &[], None, Instant::now().into());
                 }
@@ -393,6 +393,7 @@ impl Call<'_> {
         if connection.may_be_dropped() {
             connection.replace_if_silent().await;
         }
+        let mut idle_since = None;
         loop {
             let stall_time = upload.state.lock().get_stall_time().map(Instant::from_std);
             let check_time = stall_time
@@ -400,6 +401,12 @@ impl Call<'_> {
                 .fold(Instant::now() + STALL_TIMEOUT, Instant::max);
             if timeout_at(check_time, credit.changed()).await.is_err() {
                 connection.replace_if_silent().await;
+                continue;
+            }
+            // After a pause of this process, the statuses in its socket are as old as the pause.
+            idle_since =
+                (self.has_waited(STATUS_INTERVAL)).then(|| idle_since.unwrap_or_else(Instant::now));
+            if idle_since.is_none_or(|time| time.elapsed() < STALL_TIMEOUT / 2) {
                 continue;
             }
             let idle_timeout = idle_timeouts.compute_delay(*upload.blocked_connection_count.lock());

@@ -18,7 +18,7 @@ pub use partners::{CopyContext, PartnerLoad, Partners, TestTransfer};
 pub use resumable_upload::{
     EAGER_BYTES, MIN_SAVED_BYTES, ResumableUpload, UploadFailure, UploadStep,
 };
-pub use upload_turns::UploadTurns;
+pub use upload_turns::{TurnStep, UploadTurns};
 pub use watchdog::{HeldBytes, UploadTerms};
 
 /// The unit in which a body is written, forwarded, checked and resumed.

@@ -331,11 +331,8 @@ impl ResumableUpload {
         self.awaits_turn = false;
         let target = &mut self.targets[index];
         (target.query, target.failure, target.is_slow) = (None, None, false);
-        (
-            target.is_silent,
-            target.is_outdated,
-            target.has_other_sender,
-        ) = (false, false, false);
+        // It stays outdated until it grants credit, since the upload may leave it before any answer.
+        (target.is_silent, target.has_other_sender) = (false, false);
         UploadStep::Call(target.node)
     }
 

@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashMap,
+    convert::Infallible,
     sync::{Arc, Weak},
     time::Duration,
 };
@@ -10,14 +11,14 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{
     SubmissionId,
-    flow::{MAX_STATUS_INTERVAL, UploadTurns},
+    flow::{MAX_STATUS_INTERVAL, TurnStep, UploadTurns},
     timeouts::STALL_TIMEOUT,
 };
 use proofgate_dataplane::body::Transfer;
 use proofgate_proto::upload::{STATUS_INTERVAL, Upload};
 use proofgate_transport::Status;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, oneshot},
     time::{Instant, timeout},
 };
 
@@ -30,8 +31,8 @@ struct BodyTurns {
     turns: tokio::sync::Mutex<UploadTurns>,
     /// The sender id and the transfer of the call whose turn it is.
     sender: Mutex<(u64, Weak<Transfer>)>,
-    /// The sender id of each waiting call.
-    waiters: Mutex<Vec<Weak<u64>>>,
+    /// The sender id of each waiting call. Removing an entry aborts its call.
+    waiters: Mutex<Vec<(u64, oneshot::Sender<Infallible>)>>,
     new_waiter: Notify,
 }
 
@@ -75,7 +76,7 @@ impl TurnTable {
         let body = entry.2.as_deref().expect("it is set until the drop");
         let mut turns = match body.turns.lock().now_or_never() {
             Some(turns) => turns,
-            None => body.wait_for_turn(upload, transfer).await,
+            None => body.wait_for_turn(upload, transfer).await?,
         };
         turns.start_turn();
         *body.sender.lock() = (upload.sender_id, Arc::downgrade(transfer));
@@ -83,7 +84,7 @@ impl TurnTable {
             // A whole body is stored whatever its sender does, and later calls wait for that result.
             while transfer.count_received_bytes() < upload.length {
                 let (waiters, is_idle) = (body.list_waiters(), transfer.get_idle_ms() > 0);
-                let ends = turns.record_progress(
+                let step = turns.record_progress(
                     transfer.count_received_bytes(),
                     is_idle,
                     !waiters.is_empty(),
@@ -91,8 +92,11 @@ impl TurnTable {
                 );
                 // A sender calls again only after it has given up its connection. Until the node
                 // reads, the earlier call keeps the body's position in the queue.
-                if ends || (is_idle && waiters.contains(&upload.sender_id)) {
+                if step == TurnStep::End || (is_idle && waiters.contains(&upload.sender_id)) {
                     return Err(Status::aborted("a newer upload of this body took over"));
+                }
+                if step == TurnStep::AbortWaiters {
+                    body.waiters.lock().clear();
                 }
                 // A body that waits for its admission has no progress to watch.
                 let is_watched = !waiters.is_empty() || transfer.count_received_bytes() > 0;
@@ -118,17 +122,21 @@ impl BodyTurns {
         &self,
         upload: &Upload,
         transfer: &Transfer,
-    ) -> tokio::sync::MutexGuard<'_, UploadTurns> {
-        let waiter = Arc::new(upload.sender_id);
-        self.waiters.lock().push(Arc::downgrade(&waiter));
+    ) -> Result<tokio::sync::MutexGuard<'_, UploadTurns>, Status> {
+        let (waiter, aborted) = oneshot::channel();
+        self.waiters.lock().push((upload.sender_id, waiter));
         self.new_waiter.notify_one();
         transfer.send_status();
-        self.turns.lock().await
+        tokio::select! {
+            biased;
+            turns = self.turns.lock() => Ok(turns),
+            _ = aborted => Err(Status::aborted("the sender of this body is slow; call again to take over")),
+        }
     }
 
     fn list_waiters(&self) -> Vec<u64> {
         let mut waiters = self.waiters.lock();
-        waiters.retain(|waiter| waiter.strong_count() > 0);
-        Vec::from_iter(waiters.iter().filter_map(|it| Some(*it.upgrade()?)))
+        waiters.retain(|(_, waiter)| !waiter.is_closed());
+        Vec::from_iter(waiters.iter().map(|&(sender_id, _)| sender_id))
     }
 }

@@ -5,9 +5,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use proofgate_client::{Bank, PreparedSubmission};
 
-use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_until};
+use crate::support::{
+    BankLink, Cluster, DelayProbe, Setup, repeat_after_delay, run_with_timeout, wait_until,
+};
 
 const DIMENSION: usize = 500_000;
+/// Longer than a silent sender keeps its turn while another rank runs.
+const BANK_PAUSE: Duration = Duration::from_millis(1_500);
 
 struct Rank {
     link: BankLink,
@@ -65,6 +69,8 @@ async fn start_ranks(rank_count: usize) -> (Cluster, Vec<Rank>, usize) {
 #[derive(Clone, Copy, PartialEq)]
 enum FirstLink {
     Normal,
+    /// All ranks and their links stop for [`BANK_PAUSE`], after a third of the body.
+    PausedWithOthers,
     /// It would need 40 s for the body.
     Slow,
     Cut,
@@ -72,31 +78,48 @@ enum FirstLink {
 
 define_tests! {
     ranks_wait_for_the_upload_of_the_first: send_from_ranks(FirstLink::Normal);
+    pause_of_all_ranks_changes_no_sender: send_from_ranks(FirstLink::PausedWithOthers);
     one_rank_takes_over_from_a_slow_one: send_from_ranks(FirstLink::Slow);
     one_rank_takes_over_from_a_silent_one: send_from_ranks(FirstLink::Cut);
 }
 
-/// The other ranks start once the first has sent a tenth of the body.
 async fn send_from_ranks(first_link: FirstLink) {
+    repeat_after_delay(async |probe| check_sent_bytes(first_link, probe).await).await;
+}
+
+/// The other ranks start once the first has sent a tenth of the body.
+async fn check_sent_bytes(first_link: FirstLink, probe: &DelayProbe) -> Result<(), String> {
     let (cluster, ranks, body_length) = start_ranks(4).await;
     let (first, others) = ranks.split_first().unwrap();
     let send_from_others = async {
         let has_started = async || first.count_sent_bytes() > body_length / 10;
         wait_until("a tenth of the body", has_started).await;
         match first_link {
-            FirstLink::Normal => {}
+            FirstLink::Normal | FirstLink::PausedWithOthers => {}
             FirstLink::Slow => first.link.state.lock().is_very_slow = true,
             FirstLink::Cut => first.link.schedule_outage(0),
         }
         join_all(others.iter().map(Rank::expect_receipt)).await;
         first.link.end_outage();
     };
-    tokio::join!(first.expect_receipt(), send_from_others);
+    let pause_bank = async {
+        if first_link == FirstLink::PausedWithOthers {
+            let is_due = async || first.count_sent_bytes() > body_length / 3;
+            wait_until("a third of the body", is_due).await;
+            probe.block_runtime(BANK_PAUSE);
+        }
+    };
+    let sends = async { tokio::join!(first.expect_receipt(), send_from_others, pause_bank) };
+    probe.measure_during(&cluster, sends).await;
+    cluster.assert_no_exits();
     let byte_counts = Vec::from_iter(ranks.iter().map(Rank::count_sent_bytes));
     let senders = byte_counts[1..].iter().filter(|&&it| it > body_length / 4);
-    let expected_count = usize::from(first_link != FirstLink::Normal);
-    assert_eq!(senders.count(), expected_count, "{byte_counts:?}");
+    let expected_count = usize::from(matches!(first_link, FirstLink::Slow | FirstLink::Cut));
     let total_bytes: usize = byte_counts.iter().sum();
-    assert!(total_bytes < body_length * 3 / 2, "{byte_counts:?}");
-    cluster.assert_no_exits();
+    match senders.count() == expected_count && total_bytes < body_length * 3 / 2 {
+        true => Ok(()),
+        false => Err(format!(
+            "the ranks sent {byte_counts:?} bytes of {body_length}"
+        )),
+    }
 }

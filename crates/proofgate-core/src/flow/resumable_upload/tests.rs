@@ -389,3 +389,16 @@ fn referred_upload_keeps_its_position_until_the_other_node_answers() {
         );
     }
 }
+
+#[test]
+fn upload_returns_to_the_sender_at_a_node_that_it_left_before_any_answer() {
+    let trace = run_upload(true, |time_ms, nodes| {
+        nodes[0].held_bytes = BODY_BYTES / 2;
+        nodes[0].response = match time_ms {
+            ..1_500 => Response::Silent,
+            _ => Response::OtherSender,
+        };
+        nodes[1].partner = 2;
+    });
+    assert_eq!(trace.list_callees(), [0, 1, 0]);
+}
