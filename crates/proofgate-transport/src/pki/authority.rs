@@ -14,7 +14,7 @@ use rcgen::{
 };
 use rustls::pki_types::{CertificateDer, UnixTime};
 use time::OffsetDateTime;
-use x509_parser::{certificate::X509Certificate, extensions::ParsedExtension, x509::X509Version};
+use x509_parser::{certificate::X509Certificate, extensions::ParsedExtension};
 
 use super::{
     CA_CERTIFICATE_FILE, CA_KEY_FILE, CERTIFICATE_FILE, KEY_FILE, PemKind, PkiError, PrivateKey,
@@ -186,11 +186,10 @@ impl Authority {
     }
 }
 
-/// TLS libraries differ in whether they check this of a root. One of version 1 can have no extensions.
+/// TLS libraries differ in whether they check this of a root. One of version 1 has no extensions, and so fails.
 fn may_sign_certificates(certificate: &X509Certificate) -> bool {
     let usage = certificate.key_usage();
-    (certificate.is_ca() || certificate.version() == X509Version::V1)
-        && usage.is_ok_and(|usage| usage.is_none_or(|it| it.value.key_cert_sign()))
+    certificate.is_ca() && usage.is_ok_and(|usage| usage.is_none_or(|it| it.value.key_cert_sign()))
 }
 
 /// Compares the names, and the key identifiers if both have one, since two keys may share a name.

@@ -143,6 +143,34 @@ fn sign_and_load(key: &KeyPair, certificates: Vec<u8>) -> Result<Identity, PkiEr
     Ok(Identity::load(path).expect("a certificate that was signed is usable"))
 }
 
+fn join_elements(tag: u8, elements: Vec<Vec<u8>>) -> Vec<u8> {
+    let mut der = yasna::construct_der(|writer| writer.write_bytes(&elements.concat()));
+    der[0] = tag;
+    der
+}
+
+/// Returns the certificate of `root`, signed again after `change` has edited the fields of its `TBSCertificate`.
+fn change_root(root: &TestAuthority, change: impl FnOnce(&mut Vec<Vec<u8>>)) -> Vec<u8> {
+    let split = |der: &[u8]| {
+        yasna::parse_der(der, |it| it.collect_sequence_of(|it| it.read_der())).unwrap()
+    };
+    let mut parts = split(root.der());
+    let mut fields = split(&parts[0]);
+    change(&mut fields);
+    parts[0] = join_elements(0x30, fields);
+    parts[2] = join_elements(0x03, vec![vec![0], root.key().sign(&parts[0]).unwrap()]);
+    join_elements(0x30, parts)
+}
+
+#[test]
+fn a_root_of_version_1_signs_nothing() {
+    let root = create_root("root", 99 * DAY);
+    // Version 1 has neither the first field, which is the version, nor the last, which has the extensions.
+    let certificate = change_root(&root, |fields| *fields = fields[1..7].to_vec());
+    let error = sign_and_load(root.key(), certificate).err().unwrap();
+    assert!(error.to_string().contains("CN=root is not an authority's"));
+}
+
 #[test]
 fn an_authority_of_any_name_signs_usable_certificates() {
     const COMMON_NAME: &[u64] = &[2, 5, 4, 3];
@@ -153,14 +181,6 @@ fn an_authority_of_any_name_signs_usable_certificates() {
         &[&[UNIT], &[COMMON_NAME], &[UNIT]],
         &[&[COMMON_NAME, UNIT]],
     ];
-    let join = |tag: u8, elements: Vec<Vec<u8>>| {
-        let mut der = yasna::construct_der(|writer| writer.write_bytes(&elements.concat()));
-        der[0] = tag;
-        der
-    };
-    let split = |der: &[u8]| {
-        yasna::parse_der(der, |it| it.collect_sequence_of(|it| it.read_der())).unwrap()
-    };
     for name in names {
         let encode_attribute = |oid: &&[u64]| {
             let oid = yasna::models::ObjectIdentifier::from_slice(oid);
@@ -168,14 +188,15 @@ fn an_authority_of_any_name_signs_usable_certificates() {
         };
         let sets = name
             .iter()
-            .map(|set| join(0x31, set.iter().map(encode_attribute).collect()));
-        let (name, root) = (join(0x30, sets.collect()), create_root("root", 99 * DAY));
-        let mut parts = split(root.der());
-        let mut fields = split(&parts[0]);
-        (fields[3], fields[5]) = (name.clone(), name);
-        parts[0] = join(0x30, fields);
-        parts[2] = join(0x03, vec![vec![0], root.key().sign(&parts[0]).unwrap()]);
-        sign_and_load(root.key(), join(0x30, parts)).unwrap();
+            .map(|set| join_elements(0x31, set.iter().map(encode_attribute).collect()));
+        let (name, root) = (
+            join_elements(0x30, sets.collect()),
+            create_root("root", 99 * DAY),
+        );
+        let certificate = change_root(&root, |fields| {
+            (fields[3], fields[5]) = (name.clone(), name)
+        });
+        sign_and_load(root.key(), certificate).unwrap();
     }
 }
 
