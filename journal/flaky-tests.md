@@ -52,9 +52,14 @@ Bursts of load on three cores reproduced none of three later failures in 17 runs
   The banks now wait for the placement on ingest nodes. It failed in 3 of 16 parallel runs before, and in none of 48 after.
   One more failure, with five suites at once, followed a leader's resignation during the outage. By reading, a new leader does not inherit a shared outage, and detects only those of the last 3 s. That was [a bug](bugs/shared-outage-and-a-new-leader.md).
 - **The upload that resumes after a loss of its upstream** once sent 165% of its body, for an unknown cause. At a load average over 300 it sent 176 to 189% in 3 of 22 runs, because nodes that were slow or had lost
-  the leader sent it elsewhere. It passed 48 runs at a load average of 90, and is unchanged.
+  the leader sent it elsewhere. It passed 48 runs at a load average of 90. Stopping random processes failed none of 16 runs, and stopping only ingest nodes one of 16, with 184% after a stop of 1.5 s.
+  A bank that leaves a silent node repeats a second of bytes and up to a block, which are 43% and 22% of this body. The test now repeats a failed attempt after a measured delay, [as that of the ranks does](bugs/ranks-preempt-each-others-upload.md).
 - **The repeated update after an eviction** was a bug of the signer's record.
 
 The rolling restart, the simulations, the examples, the demo and the fault tests of deadlines keep real time, since that is what they test. They can fail on a machine that is far overloaded.
-`eviction_under_load` is still ignored. It passed 25 evictions at load averages of 120 to 310. In an earlier run at 230, two of its clusters aborted the round after the eviction, with the
+`eviction_under_load` runs alone at the end of CI, with 25 evictions. It passed 25 evictions at load averages of 120 to 310. In an earlier run at 230, two of its clusters aborted the round after the eviction, with the
 banks that had joined refused as late, and two answered after more than 10 s. Whether the load alone caused that is not known.
+Five clusters on three cores, beside a build, aborted that round again: a bank's header took over 2 s, in a round of 1.5 s. One cluster at a time on the same cores passed 12 of 12 evictions.
+
+The test of one hostile bank's delay had a failpoint that showed every node as healthy. Only a slow node or a late tick extends that delay, so the failpoint is deleted, and the test runs alone.
+Its limit is 10.5 s. Eight runs beside a build on three cores measured 5.5 s, and four with random stops up to 8.8 s.

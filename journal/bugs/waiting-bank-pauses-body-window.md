@@ -6,8 +6,8 @@
 - **Fix.** Once a bank has kept others waiting for 10 s, its transfers give way within 0.3 s to one whose wait would count. A wait counts as a backlog only after 0.5 s.
 - **Rejected.** Counting no backlog while such a bank has memory: hostile banks could take turns at that, and the window of an honest bank in the queue would run. Excusing only a bank's first requests: each still buys 5 s.
 - **Tests.** `penalized_bank_gives_way_before_a_wait_counts_as_a_backlog`, and `honest_banks_get_a_model_from_nodes_with_capped_memory_that_hostile_banks_fill`. Its nodes run under `RLIMIT_DATA`, and may grow only by what sizing.md allows.
-  `one_bank_that_sends_every_hostile_call_delays_a_round_by_its_body_window` asserts the documented limit in round time. The failpoint `hide_machine_load` keeps late ticks and slow nodes from extending it.
-  With a window of 5.5 s, six runs waited 5.7 to 5.9 s for one bank, and 9.7 to 9.9 s for 30, without that failpoint.
+  `one_bank_that_sends_every_hostile_call_delays_a_round_by_its_body_window` asserts the documented limit in round time. Late ticks and slow nodes rightly extend it, so it runs alone.
+  With a window of 5.5 s, six runs waited 5.7 to 5.9 s for one bank, and 9.7 to 9.9 s for 30.
 - **Cost.** The first 0.5 s of a wait for memory count toward the window.
 
 ## What remains

@@ -1,4 +1,4 @@
-//! Evictions at random moments, while banks train. It measures time, so it runs only on request:
+//! Evictions at random moments, while banks train. It measures time, so it runs alone, on 8 cores or more:
 //!
 //! ```sh
 //! PROOFGATE_EVICTION_COUNT=100 cargo test --workspace --test faults eviction_under_load -- --ignored --nocapture

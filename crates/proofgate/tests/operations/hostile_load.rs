@@ -432,11 +432,8 @@ async fn run_hostile_round(
     )
 }
 
-/// Runs [`run_hostile_round`] with `failpoints` armed, and checks the memory of the nodes, which is capped.
-async fn run_round_with_capped_memory(
-    hostile_count: u32,
-    failpoints: &[&str],
-) -> (Duration, Duration) {
+/// Runs [`run_hostile_round`], and checks the memory of the nodes, which is capped.
+async fn run_round_with_capped_memory(hostile_count: u32) -> (Duration, Duration) {
     let topology = Topology {
         verifiers: 0,
         ingest_nodes: 0,
@@ -465,9 +462,6 @@ async fn run_round_with_capped_memory(
         Vec::from_iter((1..=2 + hostile_count).map(|id| cluster.open_bank(BankId(id)).unwrap()));
     let (honest, hostile) = banks.split_at(2);
     let initial_bytes = Vec::from_iter(nodes.iter().map(|&it| read_peak_bytes(&cluster, it)));
-    for name in failpoints {
-        fs::write(cluster.get_directory().get_path().join(name), "fail").unwrap();
-    }
     let (delay, body_window) = run_hostile_round(&cluster, honest, hostile).await;
     println!("{hostile_count} banks: a delay of {delay:?}, with a body window of {body_window:?}");
     assert!(
@@ -493,13 +487,14 @@ async fn run_round_with_capped_memory(
 /// These banks fill the upload memory. A pause of the body window would last for 10 minutes.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn honest_banks_get_a_model_from_nodes_with_capped_memory_that_hostile_banks_fill() {
-    run_round_with_capped_memory(30, &[]).await;
+    run_round_with_capped_memory(30).await;
 }
 
 /// The limit is that of docs/closing.md. It holds while no node is slow or overloaded, which other tests can cause.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "must run alone"]
 async fn one_bank_that_sends_every_hostile_call_delays_a_round_by_its_body_window() {
-    let (delay, body_window) = run_round_with_capped_memory(1, &["hide_machine_load"]).await;
+    let (delay, body_window) = run_round_with_capped_memory(1).await;
     let max_tick = Duration::from_secs(1);
     let expected = body_window..body_window + BASE_BODY_WINDOW + max_tick;
     assert!(

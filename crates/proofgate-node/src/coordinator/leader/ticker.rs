@@ -9,7 +9,6 @@ use proofgate_core::{
         DriverAction, DriverEvent, FlushReply, RoundAlarm, RoundDriver, RoundWait,
         find_opening_stall,
     },
-    detector::{Capabilities, Cause},
     state::{ClusterState, Command, Round, RoundCommand},
     timeouts::{RETRY_DELAY, STALL_ALARM_TIMEOUT},
 };
@@ -60,28 +59,13 @@ impl Leader {
     }
 
     /// Steps `driver`, whose times count from `origin`, until round `number` has ended.
-    async fn drive_round(&self, number: u64, mut driver: RoundDriver, mut origin: Instant) {
-        let (mut event, mut stepped_at) = (DriverEvent::Resumed, Instant::now());
+    async fn drive_round(&self, number: u64, mut driver: RoundDriver, origin: Instant) {
+        let mut event = DriverEvent::Resumed;
         loop {
             if !matches!(event, DriverEvent::Flushed(_)) {
                 failpoint::wait_while_armed("tick").await;
             }
-            let mut health = self.build_health();
-            if failpoint::trigger("hide_machine_load") {
-                // A tick takes under four steps, so none is late.
-                origin += (stepped_at.elapsed()).saturating_sub(health.timeouts.max_tick / 4);
-                stepped_at = Instant::now();
-                for node in &mut health.nodes {
-                    node.silence = Duration::ZERO;
-                    node.is_overloaded = false;
-                    // These causes do not follow from the machine's load.
-                    let cause = node.capabilities.storing.get_cause();
-                    let cause = cause.filter(|it| {
-                        matches!(it, Cause::Drained | Cause::FailingStorage | Cause::StuckLog)
-                    });
-                    node.capabilities = Capabilities::from_causes(cause);
-                }
-            }
+            let health = self.build_health();
             let step = |round: &Round| {
                 let queue = self.coordinator.applied.acceptances.lock();
                 driver.set_verified(queue.list_pending(round).map(|attempt| attempt.id));
