@@ -380,3 +380,15 @@ No second reader has checked these later changes:
 | `ingest_nodes_with_memory_need_no_disk` | For the same reason, it also asserts that the ingest nodes are still the upload targets |
 | `a_bank_that_missed_rounds_reads_their_steps_or_else_the_model` | It failed under load if the background read of the optimizer state came before its check. It now awaits that read, and expects it |
 | `retention_deletes_old_models_and_keeps_every_certificate` | Its second export passes over expired rounds, so it now expects exit status 1 and that gap |
+
+## Tests of untested checks
+
+Each test failed when its check was removed.
+
+| Check | Test |
+|---|---|
+| The signer's head in `follow_log` | `fold_of_a_forked_log_replaces_no_sum_that_backs_receipts` |
+| The lock in `delete_superseded` | `no_sum_is_written_while_a_superseded_one_is_being_deleted` |
+| A restart with expired approvals needs two peers, and no more | `restart_with_expired_approvals_is_installed_once_two_peers_offer_it` |
+| The saved id in `select_task` | `task_selection` |
+| The sync of a step's record | `the_model_is_the_exact_sum_*`, which now cuts the coordinators' power where it killed them |

@@ -206,7 +206,7 @@ The reviewer has not seen these changes. Its reproductions were not run again; t
 | # | What was done | Test |
 |---|---|---|
 | 1 | Fixed. A member whose own chain has any step of the proposal checks the eviction against that chain. I had reasoned only about chains that lack the `Evict`. The command also ends with a withdrawal, which closes the proposal | S `eviction_needs_*`, with the intermediate chain; O `two_sites_evict_*` |
-| 2 | Fixed. A restart needs approvals that have not expired by the member's clock, unless the member has recorded it or two peers offer it. A freeze is no exception: an attempt that failed for the same epoch would admit an expired approval of another eviction. The path through two peers has no test | S `backdated_restart_*` |
+| 2 | Fixed. A restart needs approvals that have not expired by the member's clock, unless the member has recorded it or two peers offer it. A freeze is no exception: an attempt that failed for the same epoch would admit an expired approval of another eviction | S `backdated_restart_*`; O `missed_restart` |
 | 3 | Fixed. `sign_proposal` refuses an expiry beyond 7 days and an hour. `--offline` requires `--approved-orders`, and both modes run one check of the count | O `two_sites_approve_*` |
 | 4 | Fixed as far as claim 7 is: an honest coordinator logs no order without approvals that takes the id or the key of a node in an open proposal. A site whose coordinator is hacked too can still log it, and is evicted. Taking a key or an id away from a node would end the rule that a registered key never changes, on which stored evidence rests. Letting two nodes share a key would let the taker present the other's signatures as its own site's. A signature of the node's key in `Register` would cover keys and not ids, and needs a further file from each node | O `key_that_keeps_moving_*` |
 | 5 | Fixed. The latest *approved* order on the node decides; otherwise the site would drain it again itself, and then undrain it | S `site_cannot_end_*` |

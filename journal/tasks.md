@@ -33,8 +33,8 @@ refused as `unverifiable`.
 4. **Committees.** Each task has its own `CommitteeChain` and `first_round`, and hands over between its own rounds. The leaver stays a voter, and no further change is ordered, until every task has moved.
 5. **Signers.** One `Signer` and one record file per task. An eviction freezes every task before any reports, settles each, and restarts on all their states.
 6. **Nodes.** A coordinator's loops start once per task, and a request header selects the task's handlers and access check. The data path names a `RoundId`. The failure detector, the upload queue, the memory for bodies and the verifiers are shared.
-7. **Clients.** A session has one task and its own state directory. `select_task` asks a majority, since an eviction can drop a creation. It uses the saved id after a denial or after 1 s, so that a revoked bank still obtains its outcomes;
-   no test covers that fallback. The resend guard checks the sibling stores again after saving its record, so two tasks that prepare one update at once may both fail.
+7. **Clients.** A session has one task and its own state directory. `select_task` asks a majority, since an eviction can drop a creation. It uses the saved id after a denial or after 1 s, so that a revoked bank still obtains its outcomes.
+   The resend guard checks the sibling stores again after saving its record, so two tasks that prepare one update at once may both fail.
 8. **Attachments** are changes, not whole sets: a new learning rate would otherwise repeat 1 MiB of files in the chain. A bank follows hash links to the head in the announcement, and later asks only for new orders. A digest in the announcement
    would spare the first download, but changes a signed format. All versions have 8 MiB; the first choice, 32 MiB, was given up on reading that every signer rewrites the chain.
 

@@ -1,6 +1,11 @@
 //! What the signers do with a coordinator that lies, with a log that forks, and without their records.
 
-use std::{fs, path::Path, process::Command as Process, time::Duration};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::Command as Process,
+    time::Duration,
+};
 
 use proofgate_core::{
     signer::{Head, Seal, SubsetKey},
@@ -11,7 +16,10 @@ use proofgate_node::rpc::{AwaitSealSignature, Propose, ReleaseMaskSum};
 use proofgate_proof::SecretKey;
 use proofgate_transport::{Client, Endpoint, Identity, Status};
 
-use crate::support::{ANY_NODE, Cluster, Setup, assert_stalls, wait_for};
+use crate::{
+    folds::wait_for_fold,
+    support::{ANY_NODE, Cluster, Setup, assert_stalls, wait_for, wait_until},
+};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -223,24 +231,31 @@ fn copy_path(source: &Path, target: &Path) {
     assert!(status.unwrap().success());
 }
 
+/// Lists the paths that determine the log of `node`, each with that of its copy in `backup_directory`.
+fn list_backup_paths(
+    cluster: &Cluster,
+    node: Principal,
+    backup_directory: &Path,
+) -> [(PathBuf, PathBuf); 2] {
+    let identity = cluster
+        .nodes
+        .get_directory()
+        .get_node(node)
+        .get_identity_path();
+    let backup = |name: &str| backup_directory.join(format!("{node}-{name}"));
+    [
+        (cluster.get_data_path(node), backup("data")),
+        (identity.join("write-counter"), backup("counter")),
+    ]
+}
+
 /// A leader that lies can give every coordinator another log. Here they all get an earlier one.
 #[tokio::test]
 async fn forked_log_gets_no_second_set_receipted_or_unmasked() {
     let cluster = Cluster::start(Setup::new(4, 0)).await;
     let coordinators = cluster.list_coordinators();
     let backups = tempfile::tempdir().unwrap();
-    let list_paths = |node: Principal| {
-        let identity = cluster
-            .nodes
-            .get_directory()
-            .get_node(node)
-            .get_identity_path();
-        let backup = |name: &str| backups.path().join(format!("{node}-{name}"));
-        [
-            (cluster.get_data_path(node), backup("data")),
-            (identity.join("write-counter"), backup("counter")),
-        ]
-    };
+    let list_paths = |node| list_backup_paths(&cluster, node, backups.path());
     let round = cluster.open_round().await;
     let updates = round.prove_honest();
     round.expect_receipts(&updates[..2]).await;
@@ -286,6 +301,50 @@ async fn forked_log_gets_no_second_set_receipted_or_unmasked() {
     assert!(
         !cluster.has_fired(ANY_NODE, "sign_seal") && !cluster.has_fired(ANY_NODE, "mask_release")
     );
+}
+
+/// The forked log has a larger fold, which lacks the update of the latest receipt.
+#[tokio::test]
+async fn fold_of_a_forked_log_replaces_no_sum_that_backs_receipts() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let (coordinators, backups) = (cluster.list_coordinators(), tempfile::tempdir().unwrap());
+    let list_paths = |node| list_backup_paths(&cluster, node, backups.path());
+    let get_blob_directory = |node| cluster.get_data_path(node).join("blobs");
+    let round = cluster.open_round().await;
+    let updates = round.prove_honest();
+    round.expect_receipts(&updates[..2]).await;
+    cluster.kill_nodes(&coordinators);
+    for (path, backup) in coordinators.iter().copied().flat_map(list_paths) {
+        copy_path(&path, &backup);
+    }
+    cluster.start_nodes(&coordinators);
+    round.expect_receipts(&updates[2..3]).await;
+    cluster.kill_nodes(&coordinators);
+
+    let mut receipted_folds = Vec::new();
+    for &node in &coordinators {
+        let kept_directory = backups.path().join(format!("{node}-blobs"));
+        fs::rename(get_blob_directory(node), &kept_directory).unwrap();
+        for (path, backup) in list_paths(node) {
+            copy_path(&backup, &path);
+        }
+        for name in fs::read_dir(&kept_directory)
+            .unwrap()
+            .map(|it| it.unwrap().file_name())
+        {
+            let path = get_blob_directory(node).join(&name);
+            fs::rename(kept_directory.join(&name), &path).unwrap();
+            if name.to_string_lossy().starts_with(".fold-1-3-") {
+                receipted_folds.push(path);
+            }
+        }
+    }
+    cluster.start_nodes(&coordinators);
+    round.store_bodies(&updates[3..5]).await;
+    wait_for_fold(&cluster, 4).await;
+    // A coordinator outside the receipt's majority may have signed nothing.
+    let is_lost = async || receipted_folds.iter().filter(|it| it.exists()).count() < 3;
+    assert_stalls("the deletion of the sum", wait_until("a deletion", is_lost)).await;
 }
 
 #[tokio::test]

@@ -421,6 +421,35 @@ async fn hedge_delay_of_a_lying_leader_blocks_no_receipt() {
     round.expect_receipts(&honest[..1]).await;
 }
 
+/// The new sum could equal the superseded one, whose deletion would then remove it.
+#[tokio::test]
+async fn no_sum_is_written_while_a_superseded_one_is_being_deleted() {
+    let cluster = Cluster::start(Setup::new(3, 0)).await;
+    let round = cluster.open_round().await;
+    let (honest, nodes) = (round.prove_honest(), cluster.list_leader_first().await);
+    let follower = nodes[2];
+    cluster.arm_failpoint(follower, "fold_stored", "fail");
+    round.expect_receipts(&honest[..1]).await;
+    cluster.wait_for_failpoint(follower, "fold_stored").await;
+    cluster.arm_failpoint(follower, "fold_delete", "fail");
+    round.expect_receipts(&honest[1..2]).await;
+    cluster.wait_for_failpoint(follower, "fold_delete").await;
+    cluster.arm_failpoint(ANY_NODE, "fold", "fail");
+    round.store_body_at(&honest[2], nodes[0]).await;
+    cluster.wait_until_caught_up(follower).await;
+    let (call, bodies) = ((follower, [nodes[0], nodes[1]]), [&honest[2]]);
+    let mut request = pin!(request_fold(
+        (&cluster, &round),
+        call,
+        &bodies,
+        Duration::MAX
+    ));
+    assert_stalls("a write during a deletion", &mut request).await;
+    cluster.disarm_failpoint(follower, "fold_delete");
+    let reply = request.await;
+    assert!(matches!(reply, FoldReply::Stored(_)), "{reply:?}");
+}
+
 /// The leader logs a fold just after its further requests have made a follower choose that fold for deletion.
 #[tokio::test]
 async fn fold_that_is_logged_during_its_deletion_is_copied_again() {

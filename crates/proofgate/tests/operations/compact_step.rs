@@ -1,6 +1,6 @@
 //! Switches between the block code, the compact step and the exact step in a running cluster.
 
-use proofgate_core::{BankId, RoundSettings, state::Operation};
+use proofgate_core::{BankId, Role, RoundSettings, state::Operation};
 use proofgate_model::{Model, OptimizerState};
 
 use crate::support::{
@@ -20,9 +20,10 @@ fn create_step_settings(version: u32, step_bits: Option<u8>) -> RoundSettings {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_model_is_the_exact_sum_once_the_block_code_is_off() {
-    let cluster = TestCluster::create(0, 2, create_large_model_settings())
-        .start_nodes()
-        .await;
+    let cluster = TestCluster::create(0, 2, create_large_model_settings());
+    let coordinators = cluster.list_nodes(Role::Coordinator);
+    (coordinators.iter()).for_each(|&node| cluster.enable_power_loss(node).unwrap());
+    let cluster = cluster.start_nodes().await;
     let initial = Model::from_flat(&vec![0.0; DIMENSION]).unwrap();
     let state = OptimizerState::default();
     cluster.operator.load_model(&initial, &state).await.unwrap();
@@ -63,6 +64,7 @@ async fn the_model_is_the_exact_sum_once_the_block_code_is_off() {
             let received = count_received() - received_before;
             assert!(received < initial.as_bytes().len() as u64 / 2, "{received}");
         } else if number == 2 {
+            cluster.cut_power(&coordinators).unwrap();
             cluster.kill_nodes();
             shell.write_file("expected.safetensors", ended.model.as_bytes());
             shell.run_script(&format!(
