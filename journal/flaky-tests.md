@@ -53,7 +53,7 @@ Bursts of load on three cores reproduced none of three later failures in 17 runs
   One more failure, with five suites at once, followed a leader's resignation during the outage. By reading, a new leader does not inherit a shared outage, and detects only those of the last 3 s. That was [a bug](bugs/shared-outage-and-a-new-leader.md).
 - **The upload that resumes after a loss of its upstream** once sent 165% of its body, for an unknown cause. At a load average over 300 it sent 176 to 189% in 3 of 22 runs, because nodes that were slow or had lost
   the leader sent it elsewhere. It passed 48 runs at a load average of 90. Stopping random processes failed none of 16 runs, and stopping only ingest nodes one of 16, with 184% after a stop of 1.5 s.
-  A bank that leaves a silent node repeats a second of bytes and up to a block, which are 43% and 22% of this body. The test now repeats a failed attempt after a measured delay, [as that of the ranks does](bugs/ranks-preempt-each-others-upload.md).
+  A bank that leaves a silent node repeats a second of bytes and up to a block, which are 43% and 22% of this body. The test is unchanged, and can still fail after such a stop.
 - **The repeated update after an eviction** was a bug of the signer's record.
 
 The rolling restart, the simulations, the examples, the demo and the fault tests of deadlines keep real time, since that is what they test. They can fail on a machine that is far overloaded.

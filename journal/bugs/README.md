@@ -183,6 +183,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [After a lost submission, a bank was told `late` for an update in the model, and sent it again](late-repetition-hides-receipt.md)
 - [Seven leads on what one client can do to a node](leads-on-guards.md)
 - [A running leaver counted as down](leaver-counts-as-down.md)
+- [Two local clusters chose the same port](local-clusters-share-ports.md)
 - [A local Keras table was taken for the shared one](local-keras-table-is-swapped.md)
 - [One lost model left an export without any model, and raised no alarm](lost-blob-empties-export.md)
 - [A silent member delayed its own replacement by one timeout per lost blob](lost-blobs-delay-a-join.md)

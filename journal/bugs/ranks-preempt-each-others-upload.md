@@ -50,5 +50,6 @@ With the first two fixes, 3 of 40 runs failed, and 3 of 72 at nine tests on thre
 - In two, the link carried under 2 Mbit/s while the other ranks ran. It sleeps after each chunk, so it loses every delay of the test's thread.
 - In one, the node had stopped for 1.2 s, and the first rank moved to the partner. Its link sent 1.9 MB of a body of 1.16 MB: a second of bytes into the stopped node, the unfinished block, and the closed tunnel's buffer.
 
-The test keeps its limits. It now measures the delays of its thread and of every node, and repeats a failed attempt, twice at most, only if one exceeded 125 ms. With all fixes, 24 of 24 runs with stops passed, one of them at its second attempt.
+With all fixes, 23 of 24 runs with stops passed. The test keeps its limits, and so can still fail on an overloaded machine.
+Repeating a failed attempt after a measured delay of over 125 ms passed all 24, and was rejected: it would hide a bug that shows in only some attempts.
 Subtracting the bytes that a link sent without an answer was rejected, since the closed tunnel of a needlessly replaced sender has such bytes too.

@@ -18,10 +18,7 @@ use proofgate_transport::Endpoint;
 use tokio::join;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::support::{
-    BankLink, Cluster, DelayProbe, Setup, repeat_after_delay, run_with_timeout, wait_for,
-    wait_until,
-};
+use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_for, wait_until};
 
 /// A bank with a proven submission.
 struct LinkedBank {
@@ -149,12 +146,8 @@ define_tests! {
     upload_resumes_after_a_restart_at_the_deadline: resume_at_the_deadline(Outage::Restart);
 }
 
-async fn resume_at_the_deadline(outage: Outage) {
-    repeat_after_delay(async |probe| check_resumed_upload(outage, probe).await).await;
-}
-
 /// The outage begins after 85% of the body, so starting again would send 185%.
-async fn check_resumed_upload(outage: Outage, probe: &DelayProbe) -> Result<(), String> {
+async fn resume_at_the_deadline(outage: Outage) {
     const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
     let mut setup = create_setup(500_000, 8);
     setup.settings.silence_timeout = Some(SILENCE_TIMEOUT);
@@ -170,29 +163,24 @@ async fn check_resumed_upload(outage: Outage, probe: &DelayProbe) -> Result<(), 
         sleep_until(deadline).await;
         bank.link.end_outage();
     };
-    let send = async {
-        if outage == Outage::Restart {
-            tokio::select! {
-                biased;
-                () = end_outage => bank.bank.get_session().disconnect(),
-                () = bank.expect_receipt() => panic!("the upload passed the outage"),
-            }
-            let restarted = bank.link.open_bank(&cluster, 1);
-            let has_receipt = async || restarted.find_receipt(1).await.is_some();
-            tokio::select! {
-                _ = restarted.await_next_round() => panic!("no further round opens"),
-                () = wait_until("a receipt", has_receipt) => {}
-            }
-        } else {
-            tokio::join!(bank.expect_receipt(), end_outage);
+    if outage == Outage::Restart {
+        tokio::select! {
+            biased;
+            () = end_outage => bank.bank.get_session().disconnect(),
+            () = bank.expect_receipt() => panic!("the upload passed the outage"),
         }
-    };
-    probe.measure_during(&cluster, send).await;
-    cluster.assert_no_exits();
-    match bank.link.state.lock().sent_bytes * 100 / bank.body_length {
-        ..165 => Ok(()),
-        sent_percent => Err(format!("{sent_percent}% of the body was sent")),
+        let restarted = bank.link.open_bank(&cluster, 1);
+        let has_receipt = async || restarted.find_receipt(1).await.is_some();
+        tokio::select! {
+            _ = restarted.await_next_round() => panic!("no further round opens"),
+            () = wait_until("a receipt", has_receipt) => {}
+        }
+    } else {
+        tokio::join!(bank.expect_receipt(), end_outage);
     }
+    let sent_percent = bank.link.state.lock().sent_bytes * 100 / bank.body_length;
+    assert!(sent_percent < 165, "{sent_percent}% of the body was sent");
+    cluster.assert_no_exits();
 }
 
 /// A call on a dropped connection times out after 4 s, by when the header would be late.

@@ -5,9 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use proofgate_client::{Bank, PreparedSubmission};
 
-use crate::support::{
-    BankLink, Cluster, DelayProbe, Setup, repeat_after_delay, run_with_timeout, wait_until,
-};
+use crate::support::{BankLink, Cluster, Setup, run_with_timeout, wait_until};
 
 const DIMENSION: usize = 500_000;
 /// Longer than a silent sender keeps its turn while another rank runs.
@@ -83,12 +81,8 @@ define_tests! {
     one_rank_takes_over_from_a_silent_one: send_from_ranks(FirstLink::Cut);
 }
 
-async fn send_from_ranks(first_link: FirstLink) {
-    repeat_after_delay(async |probe| check_sent_bytes(first_link, probe).await).await;
-}
-
 /// The other ranks start once the first has sent a tenth of the body.
-async fn check_sent_bytes(first_link: FirstLink, probe: &DelayProbe) -> Result<(), String> {
+async fn send_from_ranks(first_link: FirstLink) {
     let (cluster, ranks, body_length) = start_ranks(4).await;
     let (first, others) = ranks.split_first().unwrap();
     let send_from_others = async {
@@ -106,20 +100,16 @@ async fn check_sent_bytes(first_link: FirstLink, probe: &DelayProbe) -> Result<(
         if first_link == FirstLink::PausedWithOthers {
             let is_due = async || first.count_sent_bytes() > body_length / 3;
             wait_until("a third of the body", is_due).await;
-            probe.block_runtime(BANK_PAUSE);
+            // The runtime has one thread, so this stops every rank and link.
+            std::thread::sleep(BANK_PAUSE);
         }
     };
-    let sends = async { tokio::join!(first.expect_receipt(), send_from_others, pause_bank) };
-    probe.measure_during(&cluster, sends).await;
-    cluster.assert_no_exits();
+    tokio::join!(first.expect_receipt(), send_from_others, pause_bank);
     let byte_counts = Vec::from_iter(ranks.iter().map(Rank::count_sent_bytes));
     let senders = byte_counts[1..].iter().filter(|&&it| it > body_length / 4);
     let expected_count = usize::from(matches!(first_link, FirstLink::Slow | FirstLink::Cut));
+    assert_eq!(senders.count(), expected_count, "{byte_counts:?}");
     let total_bytes: usize = byte_counts.iter().sum();
-    match senders.count() == expected_count && total_bytes < body_length * 3 / 2 {
-        true => Ok(()),
-        false => Err(format!(
-            "the ranks sent {byte_counts:?} bytes of {body_length}"
-        )),
-    }
+    assert!(total_bytes < body_length * 3 / 2, "{byte_counts:?}");
+    cluster.assert_no_exits();
 }

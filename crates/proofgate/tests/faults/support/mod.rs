@@ -3,7 +3,6 @@
 mod bank_link;
 mod buffering_proxy;
 mod cluster;
-mod delay_probe;
 mod failpoints;
 mod round;
 
@@ -12,7 +11,6 @@ use std::time::Duration;
 pub use bank_link::BankLink;
 pub use buffering_proxy::BufferingProxy;
 pub use cluster::{Cluster, Setup};
-pub use delay_probe::{DelayProbe, repeat_after_delay};
 pub use failpoints::ANY_NODE;
 pub use round::{CHEATER, HONEST_BANKS, Proven, Round, choose_coordinator};
 use tokio::time::{sleep, timeout};
