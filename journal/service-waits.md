@@ -28,6 +28,8 @@ The tester's round of 3,000 banks fails on four cores even with ample files, so 
 | Long polls are evicted first, and any other eviction is an overload | 514, 579 |
 | **Also, an evicted poll gets a status, and its bank pauses and calls one coordinator** | 600 |
 
+The last version also had all 1,500 banks at half of the full size, without an extension.
+
 The second version had no extension, since only polls were evicted. But a bank takes a broken connection for a failed coordinator, and calls the next at once while it repeats the first. Each eviction so caused two, and the handshakes took the cores.
 
 Counting the eviction of a poll as an overload was rejected: on a cluster that always lacks files, every round would last twice as long, and one silent bank would hold it for 10 minutes.

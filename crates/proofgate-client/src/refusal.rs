@@ -129,6 +129,9 @@ impl Session {
             commitment: commitment.cloned(),
         };
         let scope = get_header_scope(&header.statement);
+        if matches!(claimed, Refusal::Late { .. }) && self.has_saved_refusal(scope, claimed).await {
+            return Some(claimed.clone());
+        }
         // The coordinators that the bank knows may have been replaced, all but the one that has answered.
         let result = tokio::select! {
             result = Box::pin(self.obtain_signed_refusal(request, scope, Some(header))) => result,
@@ -143,6 +146,18 @@ impl Session {
             self.skip_preferred_coordinator();
         }
         result.ok()
+    }
+
+    /// Returns whether two coordinators have signed `refusal` before. Asking again takes two read barriers at each.
+    async fn has_saved_refusal(&self, scope: NoticeScope, refusal: &Refusal) -> bool {
+        let path = self.get_notice_path(scope);
+        run_blocking(move || read_refusal(&path))
+            .await
+            .is_ok_and(|saved| {
+                (saved.verify(&self.get_committees())).is_ok_and(|it| {
+                    (it.round, it.bank, it.subject) == scope && it.refusal == *refusal
+                })
+            })
     }
 
     /// Returns the refusal of this session's key, if two coordinators sign that it is revoked.

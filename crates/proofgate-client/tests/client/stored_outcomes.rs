@@ -72,6 +72,27 @@ async fn a_signed_refusal_is_the_answer_without_a_second_commitment() {
 }
 
 #[tokio::test]
+async fn resend_of_a_late_submission_needs_no_further_signature() {
+    let cluster = Cluster::start(1).await;
+    let bank = cluster.open_bank(0);
+    let round = bank.await_next_round().await.unwrap();
+    let prepared = bank.prepare(&round, vec![1_i16]).await.unwrap();
+    cluster.lock_service().abort_round();
+    let error = bank.send(&prepared).await.unwrap_err();
+    assert!(matches!(error, Error::Refused(Refusal::Late { round: 1 })));
+    (1..3).for_each(|index| cluster.set_fault(index, crate::mock_cluster::Fault::Paused));
+    let options = proofgate_client::SendOptions {
+        first_coordinator: Some(proofgate_core::CoordinatorId(1)),
+        ..Default::default()
+    };
+    let error = bank
+        .send_with_options(&prepared, options)
+        .await
+        .unwrap_err();
+    assert!(matches!(error, Error::Refused(Refusal::Late { round: 1 })));
+}
+
+#[tokio::test]
 async fn the_same_weights_with_other_metrics_get_the_same_receipt() {
     let cluster = Cluster::start(1).await;
     let bank = cluster.open_bank(0);

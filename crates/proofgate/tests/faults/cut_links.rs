@@ -45,7 +45,9 @@ async fn leader_that_nobody_can_call_resigns() {
 /// Three leases of its followers are three minutes, and no other coordinator can be elected without its vote.
 #[tokio::test]
 async fn leader_that_resigns_with_one_down_is_followed_again() {
-    let cluster = start_cluster(Setup::new(4, 0)).await;
+    let mut setup = Setup::new(4, 0);
+    setup.settings.duration = std::time::Duration::from_secs(600);
+    let cluster = start_cluster(setup).await;
     let nodes = cluster.list_leader_first().await;
     cluster.kill_nodes(&nodes[3..4]);
     for &follower in &nodes[1..3] {
@@ -68,15 +70,19 @@ async fn leader_that_resigns_with_one_down_is_followed_again() {
             .count()
     };
     let initial_count = count_resignations();
+    let round = cluster.open_round().await;
+    cluster.release_clock();
     block_calls(&cluster, &cluster.list_all_nodes(), &[leader]);
     wait_until("the resignation", async || {
         count_resignations() > initial_count
     })
     .await;
+    // Its ticks make its log the longest.
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
     for caller in cluster.list_all_nodes() {
         cluster.nodes.set_link_blocked(caller, leader, false);
     }
-    cluster.run_round().await;
+    round.submit_all().await;
 }
 
 define_tests! {
