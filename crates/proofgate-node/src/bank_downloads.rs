@@ -18,7 +18,7 @@ type Download = (TaskId, BlobRef, BankId);
 pub(crate) struct BankDownloads(Mutex<Vec<Weak<Download>>>);
 
 impl BankDownloads {
-    /// Lists the download of `blob` by `peer` while `open` obtains the blob, and until its chunks are sent.
+    /// Lists the download of `blob` by `peer` while `open` obtains the blob, and until the bank has acknowledged its chunks.
     pub async fn track_download(
         &self,
         (task, blob, peer): (TaskId, BlobRef, Peer),
@@ -30,7 +30,7 @@ impl BankDownloads {
         let download = Arc::new((task, blob, BankId(peer.principal.id)));
         self.0.lock().push(Arc::downgrade(&download));
         failpoint::wait_while_armed("bank_download").await;
-        Ok(open.await?.observe_chunks(move |_| _ = &download))
+        Ok(open.await?.with_guard(download))
     }
 
     /// Lists the banks of each round in `view` that wait for a download. The optimizer state follows while a bank trains.

@@ -80,6 +80,8 @@ impl Traffic {
     }
 }
 
+pub(crate) type DeliveryGuard = Box<dyn Send + Sync>;
+
 /// The traffic on one connection.
 #[derive(Default)]
 pub(crate) struct Activity {
@@ -94,6 +96,8 @@ pub(crate) struct Activity {
     has_had_call: AtomicBool,
     /// Ends the long polls of a connection that its server is about to close.
     pub evicted: Notify,
+    /// Each is dropped once the peer has acknowledged that many bytes of this server's connection.
+    delivery_guards: Mutex<Vec<(u64, DeliveryGuard)>>,
     check_requested: Notify,
     is_retired: AtomicBool,
     is_suspect: AtomicBool,
@@ -125,6 +129,23 @@ impl Activity {
         self.urgent_call_count.fetch_add(is_urgent.into(), Relaxed);
         self.has_had_call.store(true, Relaxed);
         call
+    }
+
+    /// Keeps `guard` until the bytes that were written so far are acknowledged. The pong follows them, and causes the check.
+    pub fn keep_until_delivered(&self, guard: DeliveryGuard) {
+        (self.delivery_guards.lock()).push((self.traffic.get_byte_counts().0, guard));
+        self.request_ping();
+    }
+
+    fn release_delivered(&self, socket: &TcpStream) {
+        let mut guards = self.delivery_guards.lock();
+        if !guards.is_empty() {
+            let acknowledged_bytes = read_sent_totals(socket).acknowledged_bytes;
+            guards.retain(|(end, _)| *end > acknowledged_bytes);
+        }
+        if !guards.is_empty() {
+            self.request_ping();
+        }
     }
 
     pub fn has_urgent_call(&self) -> bool {
@@ -327,6 +348,7 @@ impl AsyncRead for MonitoredStream {
                 traffic.received_bytes.fetch_add(byte_count, Relaxed);
             }
             self.activity.record_response();
+            self.activity.release_delivered(&self.socket);
         }
         result
     }
@@ -419,6 +441,26 @@ mod tests {
         let monitor = activity.count_silent_intervals(answer_ping, &policy);
         _ = timeout(Duration::from_secs(30), monitor).await;
         assert!(ping_times.len() > 1);
+    }
+
+    #[tokio::test]
+    async fn guard_is_kept_until_the_peer_has_acknowledged_the_written_bytes() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut peer = (TcpStream::connect(listener.local_addr().unwrap()).await).unwrap();
+        let socket = listener.accept().await.unwrap().0;
+        socket.writable().await.unwrap();
+        let (mut stream, guard) = (MonitoredStream::new(socket, Arc::default()), Arc::new(()));
+        while stream.write(&[0; 1 << 16]).now_or_never().is_some() {}
+        stream
+            .activity
+            .keep_until_delivered(Box::new(guard.clone()));
+        let byte_count = stream.activity.traffic.get_byte_counts().0 as usize;
+        for (read_count, expected_count) in [(0, 2), (byte_count, 1)] {
+            peer.read_exact(&mut vec![0; read_count]).await.unwrap();
+            peer.write_u8(0).await.unwrap();
+            stream.read_u8().await.unwrap();
+            assert_eq!(Arc::strong_count(&guard), expected_count);
+        }
     }
 
     #[tokio::test]

@@ -15,7 +15,7 @@ use tonic::Status;
 
 use crate::{
     Authorizer, Peer,
-    keepalive::Activity,
+    keepalive::{Activity, DeliveryGuard},
     limits::{BankUsage, MemoryCharge},
     pacing::{PACING_QUANTUM_BYTES, Pacer},
     upload::get_chunk_limit,
@@ -33,6 +33,7 @@ const MAX_UNSENT_INTERIM_COUNT: usize = 16;
 pub struct DownloadChunks {
     chunks: BoxStream<'static, Result<Bytes, Status>>,
     expiry: BoxFuture<'static, ()>,
+    guard: Option<DeliveryGuard>,
 }
 
 impl DownloadChunks {
@@ -41,6 +42,7 @@ impl DownloadChunks {
         Self {
             chunks: chunks.boxed(),
             expiry: pending().boxed(),
+            guard: None,
         }
     }
 
@@ -48,6 +50,12 @@ impl DownloadChunks {
     /// whole allocation of which the chunks are slices.
     pub fn with_expiry(mut self, expiry: impl Future<Output = ()> + Send + 'static) -> Self {
         self.expiry = expiry.boxed();
+        self
+    }
+
+    /// Keeps `guard` until a bank has acknowledged the last chunk. HTTP/2 and the socket buffer over 512 KiB.
+    pub fn with_guard(mut self, guard: impl Send + Sync + 'static) -> Self {
+        self.guard = Some(Box::new(guard));
         self
     }
 
@@ -71,17 +79,17 @@ pub(crate) struct Caller {
     pub path: &'static str,
     pub authorizer: Authorizer,
     pub bank: Option<Arc<BankUsage>>,
-    /// The connection, if the call is a long poll.
-    pub polling_connection: Option<Arc<Activity>>,
+    pub connection: Arc<Activity>,
+    pub is_long_poll: bool,
 }
 
 impl Caller {
     /// Returns the status of a long poll once its connection is evicted. After a mere disconnection, its caller would at once
     /// connect to two servers, and so evict two other connections.
     pub async fn wait_for_eviction(&self) -> Status {
-        match &self.polling_connection {
-            Some(activity) => activity.evicted.notified().await,
-            None => pending().await,
+        match self.is_long_poll {
+            true => self.connection.evicted.notified().await,
+            false => pending().await,
         }
         Status::aborted("this node has reached its limit on open files")
     }
@@ -178,7 +186,15 @@ impl Responder {
             caller.check_access()?;
             Ok((caller.charge_memory(message.remaining())?, message, chunks))
         });
-        let (_charge, message, DownloadChunks { chunks, expiry }) = match charged {
+        let (
+            _charge,
+            message,
+            DownloadChunks {
+                chunks,
+                expiry,
+                guard,
+            },
+        ) = match charged {
             Ok(parts) => parts,
             Err(status) => return self.send_error(status),
         };
@@ -190,6 +206,9 @@ impl Responder {
             if let Some((sender, receiver)) = self.queue.take() {
                 drop(sender);
                 _ = receiver.await;
+                guard
+                    .into_iter()
+                    .for_each(|it| caller.connection.keep_until_delivered(it));
             }
         };
         let is_expired = tokio::select! {

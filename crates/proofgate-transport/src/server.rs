@@ -295,7 +295,8 @@ impl Server {
                     let reader = MessageReader::new(request.into_body());
                     let is_urgent = !self.router.long_polls.contains(&route.path);
                     let caller = Caller {
-                        polling_connection: (!is_urgent).then(|| session.activity.clone()),
+                        connection: session.activity.clone(),
+                        is_long_poll: !is_urgent,
                         peer: session.peer,
                         path: route.path,
                         authorizer: self.authorizer.clone(),

@@ -1,0 +1,13 @@
+# A download counted as finished once it was buffered
+
+**Found by:** a model tester, in the [fix for a slow delivery](slow-delivery-refuses-banks.md).
+
+**Symptom:** 12 of 14 banks needed 20 s for a model of 400 KB on a shared link. They were `late`, without an extension.
+
+**Cause:** A node listed a download until its last chunk was queued. HTTP/2 and the socket then still held over 512 KiB.
+
+**Fix:** The connection keeps the entry until TCP has acknowledged the last byte. A ping behind that byte causes the check.
+
+**Test:** `guard_is_kept_until_the_peer_has_acknowledged_the_written_bytes` in `crates/proofgate-transport/src/keepalive.rs`, and the tester's script.
+
+**Cost:** One ping per download. A proxy that terminates TCP still hides the bytes in its own buffers.
