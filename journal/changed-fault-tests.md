@@ -380,6 +380,8 @@ No second reader has checked these later changes:
 | `ingest_nodes_with_memory_need_no_disk` | For the same reason, it also asserts that the ingest nodes are still the upload targets |
 | `a_bank_that_missed_rounds_reads_their_steps_or_else_the_model` | It failed under load if the background read of the optimizer state came before its check. It now awaits that read, and expects it |
 | `retention_deletes_old_models_and_keeps_every_certificate` | Its second export passes over expired rounds, so it now expects exit status 1 and that gap |
+| `one_bank_that_sends_every_hostile_call_*` | It has the same limit without its failpoint, is ignored by default, and runs alone in CI |
+| `leader_that_resigns_with_one_down_is_followed_again` | A round is open during the resignation, and the test awaits that round's receipts instead of a new round |
 
 ## Tests of untested checks
 

@@ -72,6 +72,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A restart made drifted base statistics the originals of a second task](base-statistics-lost-for-a-second-task.md)
 - [Behind a congested link, a node dropped every upload as too slow](block-timeout-drops-every-upload.md)
 - [Bodies fill the disk of the log](bodies-fill-the-disk-of-the-log.md)
+- [A download counted as finished once it was buffered](buffered-download-is-no-wait.md)
 - [A cancelled replacement and an eviction stopped the cluster for good](cancelled-replacement-stops-the-cluster.md)
 - [Cancelled uploads kept running outside their bank's limits](cancelled-uploads-keep-running.md)
 - [`--set flag=False` was true in Python](capitalized-false-is-true.md)
@@ -273,6 +274,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [An upgrade added a wait to a round that had ended](replay-adds-a-wait.md)
 - [A replay from a smaller committee was `malformed`](replay-refused-as-malformed.md)
 - [A replayed tick counts as recent](replayed-tick-counts-as-recent.md)
+- [Each resend of a late submission took 68 ms](resend-of-a-late-submission-is-slow.md)
 - [An honest bank was refused after every operator's abort](resend-refused-after-unsealed-abort.md)
 - [A resigned leader blocked the election that needed its vote](resigned-leader-blocks-the-election.md)
 - [Faults of an eviction after several lost disks](restart-after-lost-disks.md)
