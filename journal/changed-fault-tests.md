@@ -372,16 +372,21 @@ Three models, which had written none of the changes, read them.
 | `scenarios/folding.rs`, the overload simulation, the tests of connection capacity | Stricter |
 | `coordinator_reserves_space_*` | Equivalent: it reads the reserve at an ingest node, which copies the coordinator's |
 
-No second reader has checked these later changes:
+A fourth model read the later changes, up to `5c79d7aa`.
 
 | Test | Change |
 |---|---|
 | `body_window_waits_while_the_disk_of_every_upload_target_hangs` | It failed once drained coordinators [replaced missing ingest nodes](bugs/drains-stall-after-a-revocation.md), since the round no longer stalled. Their writes of proofs now fail too; the assertions are the same |
 | `ingest_nodes_with_memory_need_no_disk` | For the same reason, it also asserts that the ingest nodes are still the upload targets |
-| `a_bank_that_missed_rounds_reads_their_steps_or_else_the_model` | It failed under load if the background read of the optimizer state came before its check. It now awaits that read, and expects it |
+| `a_bank_that_missed_rounds_reads_their_steps_or_else_the_model` | It failed under load if the background read of the optimizer state came before its check. It now awaits that read, and expects it. **Slightly weaker:** a join that blocks on that read would pass |
 | `retention_deletes_old_models_and_keeps_every_certificate` | Its second export passes over expired rounds, so it now expects exit status 1 and that gap |
 | `one_bank_that_sends_every_hostile_call_*` | It has the same limit without its failpoint, is ignored by default, and runs alone in CI |
-| `leader_that_resigns_with_one_down_is_followed_again` | A round is open during the resignation, and the test awaits that round's receipts instead of a new round |
+| `leader_that_resigns_with_one_down_is_followed_again` | A round is open during the resignation, and the test awaits that round's receipts instead of a new round, so that it fails without its fix. **Weaker in part:** it publishes no round afterwards |
+| `one_coordinator_can_neither_fail_a_fold_nor_choose_the_blame` | Against 0.5, `Overdue` may come one reply later or after two signatures, and false blame is excluded at every reply |
+| `followers.rs`, `restores.rs` | Further faults, but **weaker in part:** one verifies two rounds later, and in the repeated restore no bank stays revoked |
+| `upload_turns` | A changed promise: a turn passes after 5,250 ms instead of 5,000 |
+| `test_precision.py`, `test_private_tensors.py`, `test_query_data.py` | **Weaker,** since fixes were withdrawn: arrays that a program has rounded itself, a flattened private table and the score of `-inf` are known issues. The widened module has fewer cases |
+| The other files | As strict or stricter |
 
 ## Tests of untested checks
 

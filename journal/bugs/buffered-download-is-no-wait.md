@@ -6,8 +6,10 @@
 
 **Cause:** A node listed a download until its last chunk was queued. HTTP/2 and the socket then still held over 512 KiB.
 
-**Fix:** The connection keeps the entry until TCP has acknowledged the last byte. A ping behind that byte causes the check.
+**Fix:** The connection keeps the entry until TCP has acknowledged the bytes that its socket had taken when the download ended. A ping behind them causes the check.
 
-**Test:** `guard_is_kept_until_the_peer_has_acknowledged_the_written_bytes` in `crates/proofgate-transport/src/keepalive.rs`, and the tester's script.
+**Test:** `guard_is_kept_until_the_peer_has_acknowledged_the_written_bytes` in `crates/proofgate-transport/src/keepalive.rs`. It does not cover the call from the responder.
 
 **Cost:** One ping per download. A proxy that terminates TCP still hides the bytes in its own buffers.
+
+**Open,** by a model's reading: up to 64 KiB in the buffer of TLS are not awaited. A bank that stops reading stays listed until its connection closes. Without `tcpi_bytes_acked`, the entry stays and every pong causes another ping.

@@ -238,7 +238,7 @@ async fn retention_deletes_old_models_and_keeps_every_certificate() {
     shell.expect_exit(
         "proofgate operator export --output export",
         1,
-        "the audit bundles of",
+        "the audit bundles of rounds 2 to 3 for good",
     );
     assert_eq!(
         shell.read_json("cat export/certificates.json")["certificates"]
