@@ -7,6 +7,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 
 - [Banks that reach no coordinator](banks-that-reach-no-coordinator.md)
 - [The running statistics of a PEFT base drifted from the published model](base-statistics-drift-under-an-adapter.md)
+- [A download counted as finished once it was buffered](buffered-download-is-no-wait.md)
 - [The clones of a tied tensor counted twice in the norm](clones-count-twice.md)
 - [Congested links refuse banks](congested-links-refuse-banks.md)
 - [An earlier committee's majority verified a receipt or an abort](earlier-committee-accepts-minority.md)
@@ -72,7 +73,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A restart made drifted base statistics the originals of a second task](base-statistics-lost-for-a-second-task.md)
 - [Behind a congested link, a node dropped every upload as too slow](block-timeout-drops-every-upload.md)
 - [Bodies fill the disk of the log](bodies-fill-the-disk-of-the-log.md)
-- [A download counted as finished once it was buffered](buffered-download-is-no-wait.md)
 - [A cancelled replacement and an eviction stopped the cluster for good](cancelled-replacement-stops-the-cluster.md)
 - [Cancelled uploads kept running outside their bank's limits](cancelled-uploads-keep-running.md)
 - [`--set flag=False` was true in Python](capitalized-false-is-true.md)

@@ -12,4 +12,6 @@
 
 **Cost:** One ping per download. A proxy that terminates TCP still hides the bytes in its own buffers.
 
-**Open,** by a model's reading: up to 64 KiB in the buffer of TLS are not awaited. A bank that stops reading stays listed until its connection closes. Without `tcpi_bytes_acked`, the entry stays and every pong causes another ping.
+**Open:** In one run of the same case with the fix, the round of 16 s was extended by the permitted 16 s and raised the alarm, but 10 of the 14 banks were still `late`. Why their downloads took so long was not examined.
+
+By a model's reading, up to 64 KiB in the buffer of TLS are not awaited. A bank that stops reading stays listed until its connection closes. Without `tcpi_bytes_acked`, the entry stays and every pong causes another ping.
