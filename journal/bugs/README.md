@@ -18,6 +18,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Keras variables with equal shapes were swapped](keras-variables-are-swapped.md)
 - [A replacement under a lying leader lost the last rounds, or a confirmed order](last-rounds-at-replaced-member.md)
 - [A saved refusal stopped verifying](leaver-signs-a-later-refusal.md)
+- [Two local clusters can choose the same port](local-clusters-share-ports.md)
 - [A bank that had lost its saved submission got `commitment_conflict`](lost-submission-conflicts.md)
 - [Published models revealed single records](models-reveal-records.md)
 - [A newcomer refused the state of an eviction, and accused the honest leader](newcomer-refuses-the-state-of-an-eviction.md)
@@ -184,7 +185,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [After a lost submission, a bank was told `late` for an update in the model, and sent it again](late-repetition-hides-receipt.md)
 - [Seven leads on what one client can do to a node](leads-on-guards.md)
 - [A running leaver counted as down](leaver-counts-as-down.md)
-- [Two local clusters chose the same port](local-clusters-share-ports.md)
 - [A local Keras table was taken for the shared one](local-keras-table-is-swapped.md)
 - [One lost model left an export without any model, and raised no alarm](lost-blob-empties-export.md)
 - [A silent member delayed its own replacement by one timeout per lost blob](lost-blobs-delay-a-join.md)

@@ -195,8 +195,6 @@ impl ClusterDirectory {
     ) -> anyhow::Result<Option<Member>> {
         let mut reserve_address = || -> anyhow::Result<_> {
             let reservation = PortReservation::reserve_any()?;
-            // The temporary directory may be read-only. `LocalCluster::open` reports a collision.
-            _ = reservation.claim_port(&self.0);
             let address = SocketAddr::from((Ipv4Addr::LOCALHOST, reservation.get_port()));
             reservations.push(reservation);
             Ok(Some(address))

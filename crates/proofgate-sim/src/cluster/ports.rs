@@ -1,10 +1,8 @@
 //! Reserves TCP ports for nodes that stop and start again.
 
 use std::{
-    fs, io,
+    io,
     net::{Ipv4Addr, SocketAddr, UdpSocket},
-    os::unix::fs::symlink,
-    path::{Path, PathBuf},
 };
 
 use anyhow::Context;
@@ -13,15 +11,6 @@ use tokio::net::TcpSocket;
 /// Below the default range of ephemeral ports, and above the fixed ports of the clusters that earlier releases laid out.
 const PORTS: std::ops::Range<u16> = 28_000..32_768;
 const ATTEMPT_COUNT: usize = 1_000;
-
-/// Returns the directory that has a symbolic link for each port, to the cluster that has chosen it last.
-fn get_claim_directory() -> PathBuf {
-    std::env::temp_dir().join("proofgate-ports")
-}
-
-fn get_claim_path(port: u16) -> PathBuf {
-    get_claim_directory().join(format!("{port}.claim"))
-}
 
 /// Keeps a TCP port free for a node. The kernel releases it when the process ends.
 #[derive(Debug)]
@@ -35,23 +24,11 @@ pub struct PortReservation {
 }
 
 impl PortReservation {
-    /// Reserves an unused port. It takes that of a stopped cluster only if nearly all are.
+    /// Reserves an unused port.
     pub fn reserve_any() -> anyhow::Result<Self> {
-        let try_reserve = |attempt_index| {
-            let reservation = Self::reserve(rand::random_range(PORTS)).ok()?;
-            (attempt_index >= ATTEMPT_COUNT / 2 || !get_claim_path(reservation.port).exists())
-                .then_some(reservation)
-        };
         (0..ATTEMPT_COUNT)
-            .find_map(try_reserve)
+            .find_map(|_| Self::reserve(rand::random_range(PORTS)).ok())
             .with_context(|| format!("found no unused loopback port in {PORTS:?}"))
-    }
-
-    /// Keeps other local clusters from choosing the port after this process has ended, while `cluster_path` exists.
-    pub(super) fn claim_port(&self, cluster_path: &Path) -> io::Result<()> {
-        fs::create_dir_all(get_claim_directory())?;
-        _ = fs::remove_file(get_claim_path(self.port));
-        symlink(cluster_path, get_claim_path(self.port))
     }
 
     /// Reserves `port`.
@@ -80,30 +57,7 @@ impl PortReservation {
 mod tests {
     use std::net::TcpListener;
 
-    use proofgate_core::RoundSettings;
-
     use super::*;
-    use crate::{ClusterSpecification, cluster::ClusterDirectory, workload::Topology};
-
-    /// Without claims, 300 ports of the range have a duplicate with a probability of over 99.9%.
-    #[test]
-    fn clusters_that_are_not_running_share_no_port() {
-        let parent = tempfile::tempdir().unwrap();
-        let topology = Topology {
-            ingest_nodes: 22,
-            ..Topology::default()
-        };
-        let specification =
-            ClusterSpecification::new(topology, 3, 16, RoundSettings::default()).unwrap();
-        let mut ports = std::collections::HashSet::new();
-        for index in 0..6 {
-            let path = parent.path().join(index.to_string());
-            for reservation in ClusterDirectory::create(&path, &specification).unwrap().1 {
-                assert!(ports.insert(reservation.get_port()), "{reservation:?}");
-            }
-        }
-        assert!(ports.len() >= 300);
-    }
 
     #[test]
     fn only_a_listener_can_bind_a_reserved_port() {
