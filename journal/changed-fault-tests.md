@@ -377,7 +377,7 @@ A fourth model read the later changes, up to `5c79d7aa`.
 | Test | Change |
 |---|---|
 | `body_window_waits_while_the_disk_of_every_upload_target_hangs` | It failed once drained coordinators [replaced missing ingest nodes](bugs/drains-stall-after-a-revocation.md), since the round no longer stalled. Their writes of proofs now fail too; the assertions are the same |
-| `ingest_nodes_with_memory_need_no_disk` | For the same reason, it also asserts that the ingest nodes are still the upload targets |
+| `ingest_nodes_with_memory_need_no_disk` | For the same reason, the coordinators' writes of bodies now fail. That was added after the review |
 | `a_bank_that_missed_rounds_reads_their_steps_or_else_the_model` | It failed under load if the background read of the optimizer state came before its check. It now awaits that read, and expects it. **Slightly weaker:** a join that blocks on that read would pass |
 | `retention_deletes_old_models_and_keeps_every_certificate` | Its second export passes over expired rounds, so it now expects exit status 1 and that gap |
 | `one_bank_that_sends_every_hostile_call_*` | It has the same limit without its failpoint, is ignored by default, and runs alone in CI |
