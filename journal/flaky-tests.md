@@ -63,3 +63,6 @@ Five clusters on three cores, beside a build, aborted that round again: a bank's
 
 The test of one hostile bank's delay had a failpoint that showed every node as healthy. Only a slow node or a late tick extends that delay, so the failpoint is deleted, and the test runs alone.
 Its limit is 10.5 s. Eight runs beside a build on three cores measured 5.5 s, and four with random stops up to 8.8 s.
+
+`replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements` failed once at a load average of about 50, and passed three further runs. The leader resigned during the second replacement, and the leaver then never exited.
+The test makes nodes ignore the peers' denials, which the leaver kept receiving. The probable cause is that it missed the entry that revoked it; that was not confirmed, and the test is unchanged.
