@@ -21,10 +21,10 @@ pub(super) const COORDINATE_BOUND: u16 = 1_000;
 const L2_BOUND: u64 = 8_000;
 pub(super) const BANK_COUNT: u32 = 10;
 
-/// Limits the clusters that run at once. Each has at least six processes, which mostly wait.
+/// Limits the clusters that run at once. Each has at least six processes, which together use half a core.
 static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new((core_count / 3).max(2))
+    Semaphore::new((core_count * 3 / 4).clamp(2, 10))
 });
 
 pub struct Setup {
