@@ -105,6 +105,17 @@ pub(crate) async fn open_connection(
         .await?;
     let (stream, round_trip) =
         (route.connect(handshake).await).map_err(|status| status.message().to_owned())?;
+    // The server would list the replaced certificate as the one that is installed.
+    if identity.has_replaced(&credentials) {
+        drop(stream);
+        return Box::pin(open_connection(
+            identity,
+            options,
+            (relays, endpoint),
+            traffic,
+        ))
+        .await;
+    }
     let round_trip = round_trip.min(MAX_CLIENT_ROUND_TRIP);
     *options.round_trip.lock() = round_trip;
     let activity = stream.get_ref().0.activity.clone();

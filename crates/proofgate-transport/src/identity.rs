@@ -172,6 +172,7 @@ impl Identity {
         let is_later = expiry.get_earliest() > self.get_certificate_expiry();
         if is_later {
             replace_text(&self.0.directory, CERTIFICATE_FILE, &files.certificate)?;
+            self.refresh_credentials();
         }
         Ok(is_later)
     }
@@ -185,7 +186,7 @@ impl Identity {
         self.verify_certificates(&installed.pem)?;
         let chain = decode_certificates(&installed.pem)?;
         let expiry = Expiry::from_chain(&chain, &self.refresh_credentials().authorities)?;
-        (self.0.expiring_peers).record_chain(peer.principal, chain, expiry);
+        (self.0.expiring_peers).record_chain(peer.principal, (chain, expiry), Instant::now());
         Ok(())
     }
 
@@ -274,6 +275,11 @@ impl Identity {
         let credentials = self.0.current.lock().0.clone();
         self.log_approaching_expiry(credentials.expiry);
         credentials
+    }
+
+    /// Returns whether the certificate of `credentials` has been replaced by one with another expiry.
+    pub(crate) fn has_replaced(&self, credentials: &Credentials) -> bool {
+        self.0.current.lock().0.expiry.certificate != credentials.expiry.certificate
     }
 
     /// Returns once the current authorities reject `chain`, which a peer has presented to `credentials`.

@@ -155,13 +155,17 @@ impl Server {
     ) -> Result<OpenedConnection, BoxError> {
         tune_socket(hello.io.get_socket())?;
         let activity = hello.io.activity.clone();
-        let credentials = self.identity.refresh_credentials();
+        let (credentials, started_at) = (self.identity.refresh_credentials(), Instant::now());
         let mut stream = hello.into_stream(credentials.server_config.clone()).await?;
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
         let peer = parse_certificate(chain.first().ok_or("no certificate")?)?;
         let expiry = Expiry::from_chain(chain, &credentials.authorities)?;
         let (identity, chain) = (self.identity.clone(), chain.to_vec());
-        (identity.get_expiring_peers()).record_chain(peer.principal, chain.clone(), expiry);
+        (identity.get_expiring_peers()).record_chain(
+            peer.principal,
+            (chain.clone(), expiry),
+            started_at.into(),
+        );
         let distrusted = async move { identity.wait_until_distrusted(credentials, chain).await };
         let runtime = self.choose_runtime(peer, stream.get_ref().1.alpn_protocol());
         stream.get_mut().0.move_to_runtime(&runtime)?;

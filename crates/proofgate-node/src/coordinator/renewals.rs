@@ -3,11 +3,15 @@
 
 use std::{collections::BTreeMap, fs, path::PathBuf, sync::Arc};
 
-use futures::future::join_all;
+use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use proofgate_core::{Principal, PublicKey, Role, encoding, timeouts::PROBE_TIMEOUT};
+use proofgate_core::{
+    Principal, PublicKey, Role, encoding,
+    timeouts::{CALL_TIMEOUT, PROBE_TIMEOUT},
+};
 use proofgate_proto::renewal::{GetRenewals, IdentityList, ListIdentities, PublishRenewals};
 use proofgate_transport::{Peer, Router, Status, pki::CertificateChain};
+use tokio::time::sleep;
 
 use crate::{
     files::write_durably,
@@ -78,10 +82,26 @@ impl RenewalStore {
             installed: String::new(),
         };
         let peers = self.applied.list_peers(self.node.principal);
-        let calls =
-            (peers.iter()).map(|it| self.node.client.call(it, request.clone(), PROBE_TIMEOUT));
-        let copies = join_all(calls).await.into_iter().flatten();
-        renewals.extend(copies.filter_map(|mut answer| answer.pop()));
+        let call = |peer| {
+            self.node
+                .client
+                .call(peer, request.clone(), CALL_TIMEOUT / 2)
+        };
+        let mut answers = FuturesUnordered::from_iter(peers.iter().map(call))
+            .filter_map(|result| ready(result.ok()));
+        // A short command asks only once, so it waits for a majority, however late that is.
+        let mut copies: Vec<_> = answers
+            .by_ref()
+            .take(peers.len().div_ceil(2))
+            .collect()
+            .await;
+        copies.extend(
+            answers
+                .take_until(sleep(PROBE_TIMEOUT))
+                .collect::<Vec<_>>()
+                .await,
+        );
+        renewals.extend(copies.into_iter().filter_map(|mut answer| answer.pop()));
         renewals.sort();
         renewals.dedup();
         Ok(renewals)

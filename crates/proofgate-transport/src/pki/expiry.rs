@@ -141,21 +141,22 @@ struct Presented {
 pub struct ExpiringPeers(Mutex<BTreeMap<Principal, Presented>>);
 
 impl ExpiringPeers {
+    /// Records that `principal` had `chain` at `time`, unless a later one is known.
     pub(crate) fn record_chain(
         &self,
         principal: Principal,
-        chain: Vec<CertificateDer<'static>>,
-        expiry: Expiry,
+        (chain, expiry): (Vec<CertificateDer<'static>>, Expiry),
+        time: Instant,
     ) {
-        let time = Instant::now();
-        self.0.lock().insert(
-            principal,
-            Presented {
+        let mut peers = self.0.lock();
+        if peers.get(&principal).is_none_or(|it| it.time <= time) {
+            let presented = Presented {
                 chain,
                 expiry,
                 time,
-            },
-        );
+            };
+            peers.insert(principal, presented);
+        }
     }
 
     /// Lists the chain of every peer, as PEM, with the time since it was presented.

@@ -8,6 +8,10 @@ use std::{
 
 use proofgate_transport::{pki::*, *};
 use rcgen::{CertificateParams, KeyPair};
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+};
 
 use crate::fixture::*;
 
@@ -117,4 +121,48 @@ async fn open_connection_closes_once_the_authority_of_its_peer_is_removed() {
         issue_identity(&authority, &consortium.get_directory(principal), principal).unwrap();
         assert_eq!(upload.await.unwrap().unwrap_err().code(), Code::Unavailable);
     }
+}
+
+#[tokio::test]
+async fn handshake_that_a_renewal_overtakes_leaves_the_renewed_certificate_listed() {
+    let consortium = Consortium::new();
+    let (node, bank) = (
+        consortium.issue_identity(SERVER),
+        consortium.issue_identity(BANK),
+    );
+    let server = start_server(
+        node.clone(),
+        ([127, 0, 0, 1], 0).into(),
+        BankLimits::default(),
+    );
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let endpoint = Endpoint {
+        principal: SERVER,
+        address: proxy.local_addr().unwrap().to_string(),
+    };
+    let request = create_request(&consortium.get_directory(BANK), BANK, &[]).unwrap();
+    let remaining = (bank
+        .get_certificate_expiry()
+        .duration_since(SystemTime::now()))
+    .unwrap();
+    let renewal = (consortium
+        .authority
+        .sign_request(&request, BANK, remaining + TIMEOUT))
+    .unwrap();
+    let client = Client::new(&bank, None);
+    let forward = async {
+        loop {
+            let (mut socket, _) = proxy.accept().await.unwrap();
+            bank.install_renewal(&renewal).unwrap();
+            let mut upstream = TcpStream::connect(&server.endpoint.address).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut socket, &mut upstream).await });
+        }
+    };
+    tokio::select! {
+        result = client.call(&endpoint, GetPeer(), TIMEOUT) => assert_eq!(result.unwrap().0, BANK),
+        () = forward => {}
+    }
+    let listed = node.get_expiring_peers().list_chains();
+    let get_expiry = |pem: &str| CertificateChain::parse(pem).unwrap().expiry;
+    assert_eq!(get_expiry(&listed[0].0), get_expiry(&renewal));
 }
