@@ -33,15 +33,17 @@ pub(super) fn check_term(vote: &Vote) -> Result<(), MessageError> {
     to_leader_id(vote).check_term()
 }
 
-/// Checks a follower's answer to the entries after `previous`, up to `last`.
+/// Checks a follower's answer to the entries after `previous`, up to `last`. A request that `is_pipelined` follows one that
+/// has matched `previous`, so its conflict shows only that it has overtaken that one. Raft would take it for a lost log.
 pub(super) fn check_append_response(
     response: &AppendResponse,
     previous: Option<LogId>,
     last: Option<LogId>,
+    is_pipelined: bool,
 ) -> Result<(), MessageError> {
     match *response {
         AppendResponse::Matched(matched) if matched == last => Ok(()),
-        AppendResponse::Conflict(log_id) if Some(log_id) == previous => Ok(()),
+        AppendResponse::Conflict(log_id) if Some(log_id) == previous && !is_pipelined => Ok(()),
         AppendResponse::HigherVote(vote) => check_term(&vote),
         _ => Err(MessageError::UnrelatedResponse),
     }
@@ -188,10 +190,15 @@ mod tests {
             ),
         ] {
             assert_eq!(
-                check_append_response(&response, Some(previous), Some(last)),
+                check_append_response(&response, Some(previous), Some(last), false),
                 expected
             );
         }
+        let conflict = AppendResponse::Conflict(previous);
+        assert_eq!(
+            check_append_response(&conflict, Some(previous), Some(last), true),
+            Err(UnrelatedResponse)
+        );
     }
 
     #[test]

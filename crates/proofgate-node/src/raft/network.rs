@@ -111,7 +111,7 @@ impl Connection {
             let request = RaftAppend(self.create_envelope(), request, is_pipelined);
             (self.call(&self.network.append_client, request, Duration::MAX)).await?
         };
-        check_append_response(&response, previous, last)
+        check_append_response(&response, previous, last, is_pipelined)
             .map_err(|error| Unreachable::new(&error))?;
         Ok(match response {
             AppendResponse::Matched(log_id) => Ok(log_id),
