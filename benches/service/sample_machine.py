@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Prints this machine's cumulative counters as JSON lines for `time_table.py`, without end."""
+"""Prints the cumulative counters of this machine's usable cores as JSON lines, without end.
+
+`time_table.py` reads them.
+"""
 
 import argparse
 import json
@@ -14,8 +17,12 @@ TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
 def read_counters(pids: dict[str, str], interface: str) -> dict[str, float]:
     """Returns times in seconds and sizes in bytes. A process that has exited has no key."""
-    fields = Path("/proc/stat").read_text().split()[1:9]
-    user, nice, system, idle, iowait, irq, softirq, steal = (int(it) / TICKS_PER_S for it in fields)
+    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
+    columns = zip(*(map(int, row[1:9]) for row in rows if row[0] in names), strict=True)
+    user, nice, system, idle, iowait, irq, softirq, steal = (
+        sum(column) / TICKS_PER_S for column in columns
+    )
     counters = {
         "time": time.time(),
         "busy": user + nice + system + irq + softirq,
