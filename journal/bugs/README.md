@@ -74,6 +74,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A restart made drifted base statistics the originals of a second task](base-statistics-lost-for-a-second-task.md)
 - [Behind a congested link, a node dropped every upload as too slow](block-timeout-drops-every-upload.md)
 - [Bodies fill the disk of the log](bodies-fill-the-disk-of-the-log.md)
+- [Holders on full links ejected healthy nodes, and admitted far too much](busy-holders-eject-healthy-nodes.md)
 - [A cancelled replacement and an eviction stopped the cluster for good](cancelled-replacement-stops-the-cluster.md)
 - [Cancelled uploads kept running outside their bank's limits](cancelled-uploads-keep-running.md)
 - [`--set flag=False` was true in Python](capitalized-false-is-true.md)
@@ -229,6 +230,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [An outage of a shared link moves uploads](outage-of-a-shared-link-moves-uploads.md)
 - [Commands, alarms and changes were shown for the wrong task](output-names-the-wrong-task.md)
 - [`--output` replaced a symbolic link, and the mode of a file](output-replaces-a-link.md)
+- [A pipelined append that overtook its predecessor looked like a lost log](overtaking-append-is-a-lost-log.md)
 - [Partial bodies held the memory for good while spills failed](partial-bodies-hold-the-memory.md)
 - [With cut links and a member down, no leader was elected](partial-links-elect-no-leader.md)
 - [`participant_floor` defaulted to 2, for good](participant-floor-defaults-to-two.md)
@@ -261,6 +263,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A refusal was never confirmed after coordinators were replaced](refusal-waits-for-replaced-coordinators.md)
 - [Refused commitments padded the replicated state by 4.5 MiB per bank](refused-commitments-pad-state.md)
 - [Release 0.3 misread version 3 of the rules](release-0-3-misread-version-3.md)
+- [A renewed certificate stayed due](renewed-certificate-stays-due.md)
 - [Repeated bytes raise the upload rate](repeated-bytes-raise-the-upload-rate.md)
 - [`setup issue`, repeated after an error, pinned a withdrawn operator](repeated-issue-pins-a-withdrawn-operator.md)
 - [A repeated restore kept values of the first](repeated-restore-keeps-old-values.md)

@@ -33,6 +33,10 @@ impl BankDownloads {
         Ok(open.await?.with_guard(download))
     }
 
+    pub fn count_open(&self) -> usize {
+        (self.0.lock().iter().filter(|it| it.strong_count() > 0)).count()
+    }
+
     /// Lists the banks of each round in `view` that wait for a download. The optimizer state follows while a bank trains.
     pub fn list_banks(&self, view: &View) -> Vec<(TaskId, BankId)> {
         let mut downloads = self.0.lock();

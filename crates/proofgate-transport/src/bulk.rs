@@ -16,6 +16,7 @@ pub struct BulkClients {
     identity: Identity,
     proxy: Option<Proxy>,
     clients_per_runtime: usize,
+    shared_client: Client,
     clients: Mutex<HashMap<(Id, usize), Client>>,
 }
 
@@ -26,8 +27,15 @@ impl BulkClients {
             identity: identity.clone(),
             proxy: proxy.cloned(),
             clients_per_runtime: CONNECTIONS_PER_PEER.div_ceil(count_bank_threads()),
+            shared_client: Client::new(identity, proxy).for_bulk_data(),
             clients: Mutex::default(),
         }
+    }
+
+    /// Returns the client that all threads use on saturated links. Its one connection to each peer is always busy, so its
+    /// congestion control knows its share. Many that take turns overflow the link's queue, and then leave it idle.
+    pub fn get_shared_client(&self) -> &Client {
+        &self.shared_client
     }
 
     /// Returns a client of the current runtime.

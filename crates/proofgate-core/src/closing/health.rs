@@ -144,6 +144,12 @@ impl ClusterHealth {
             .map(|health| health.node)
     }
 
+    /// Returns whether uploads wait at most of the nodes that take them.
+    pub fn has_common_backlog(&self) -> bool {
+        let targets = || self.list_live_nodes().filter(|it| it.is_upload_target);
+        2 * targets().filter(|it| it.is_backlogged).count() > targets().count()
+    }
+
     /// Returns whether banks' connections wait on most of the dedicated ingest nodes.
     pub(super) fn is_ingest_overloaded(&self) -> bool {
         let (overloaded, healthy): (Vec<_>, Vec<_>) = self

@@ -20,6 +20,10 @@ const COPY_ROUND_TRIP_COUNT: u32 = 5;
 const TEST_ROUND_TRIP_COUNT: u32 = 10;
 /// With two late test transfers, the sender is the slow end.
 const TESTED_PARTNER_COUNT: usize = 2;
+/// A partner is slow only if its copies are this many times as late as those of another.
+const LAG_FACTOR: u32 = 4;
+/// This many downloads of banks can fill the holder's own link, so it then judges no partner.
+const SATURATING_DOWNLOAD_COUNT: usize = 8;
 /// Partners get copies in proportion to their idle cores within this range. A wider one oscillates in an overload:
 /// journal/unequal-nodes.md.
 const WEIGHED_MILLICORES: RangeInclusive<u32> = 200..=800;
@@ -60,6 +64,8 @@ pub struct PartnerLoad {
     pub write_rate: u32,
     /// The idle cores of its machine, in thousandths.
     pub idle_millicores: u32,
+    /// Whether uploads wait for it.
+    pub is_busy: bool,
 }
 
 /// What a holder knows from the leader's view.
@@ -78,9 +84,25 @@ pub struct CopyContext<'a> {
     pub verifier_sites: &'a VerifierSites,
     /// The number of copies of a body, with the holder's.
     pub copy_count: usize,
+    /// The number of blobs that banks are downloading from the holder.
+    pub download_count: usize,
 }
 
 impl CopyContext<'_> {
+    fn is_delivering(&self) -> bool {
+        self.download_count >= SATURATING_DOWNLOAD_COUNT
+    }
+
+    /// Returns the rate of the bodies with which a transfer to `partner` shares its narrowest link. That is the link of
+    /// the end that receives less, unless the other end is saturated.
+    fn get_competing_rate(&self, partner: Principal) -> u32 {
+        let [own_rate, partner_rate] = self.get_rates(partner);
+        let loads = [self.own, partner].map(|node| self.loads.get(&node));
+        let busy_rates =
+            (loads.into_iter().flatten().filter(|it| it.is_busy)).map(|it| it.write_rate);
+        busy_rates.fold(own_rate.min(partner_rate), u32::max)
+    }
+
     /// Returns the write rates of the holder and of `partner`.
     fn get_rates(&self, partner: Principal) -> [u32; 2] {
         [self.own, partner].map(|node| self.loads.get(&node).map_or(0, |it| it.write_rate))
@@ -132,15 +154,6 @@ impl Partners {
         )
     }
 
-    /// Returns the lag of the best partner that is receiving a copy. New copies avoid the others.
-    pub fn get_current_lag(&self, now: Instant) -> Duration {
-        let current = self
-            .lags
-            .values()
-            .filter(|it| now - it.1 < STATUS_INTERVAL * 2);
-        current.map(|it| it.0).min().unwrap_or_default()
-    }
-
     /// Records that large bodies are due or in transit.
     pub fn expect_large_bodies(&mut self, now: Instant) {
         self.large_bodies_at = Some(now);
@@ -149,6 +162,9 @@ impl Partners {
     /// Lists the partners that are due for a test transfer: the first ones at other sites, if they have no
     /// measurement or have long been unused, and those whose measurement has ejected an end and is no longer new.
     pub fn list_untested(&self, context: &CopyContext, now: Instant) -> Vec<Principal> {
+        if context.is_delivering() {
+            return Vec::new();
+        }
         let (own, placement) = (context.own, context.placement);
         let first = (placement.list_successors(own).into_iter())
             .filter(|&node| context.registry.count_sites([own, node]) == 2)
@@ -166,21 +182,23 @@ impl Partners {
         Vec::from_iter(BTreeSet::from_iter(first.chain(expiring.map(|it| *it.0))))
     }
 
-    /// Records the duration of `test`, less the share of the bodies that both of its ends have received meanwhile.
+    /// Records the duration of `test`, less the share of the bodies that have competed with it.
     pub fn record_test(&mut self, context: &CopyContext, test: TestTransfer, now: Instant) {
         let duration = (test.duration).saturating_sub(context.round_trip * TEST_ROUND_TRIP_COUNT);
-        let [own_rate, partner_rate] = context.get_rates(test.partner);
-        let body_bytes = duration.as_secs_f64() * f64::from(own_rate.min(partner_rate));
+        let body_bytes =
+            duration.as_secs_f64() * f64::from(context.get_competing_rate(test.partner));
         let delay = duration.mul_f64(test.body_length as f64 / (test.length as f64 + body_bytes));
-        self.running_tests.insert(test.partner, delay);
-        if test.has_ended {
-            self.running_tests.remove(&test.partner);
-            self.delays.insert(test.partner, (delay, now));
+        self.running_tests.remove(&test.partner);
+        match (context.is_delivering(), test.has_ended) {
+            (true, _) => {}
+            (false, true) => _ = self.delays.insert(test.partner, (delay, now)),
+            (false, false) => _ = self.running_tests.insert(test.partner, delay),
         }
     }
 
     /// Records that `target` lacks bytes of a copy that are `age` old. That counts against it only while it receives
-    /// under a fifth as much as the holder. Otherwise one of them is merely busy, or is being spared.
+    /// under a fifth as much as the holder, and is far later than the other partners. Otherwise one of them is merely busy,
+    /// or it is being spared or has just joined the ring.
     pub fn record_lag(
         &mut self,
         context: &CopyContext,
@@ -196,7 +214,13 @@ impl Partners {
         *lag = sample + excess.mul_f64(1.0 - interval.div_duration_f64(STATUS_INTERVAL * 4));
         let [own_rate, target_rate] = context.get_rates(target);
         let awaits_first_test = self.large_bodies_at.is_some() && self.delays.is_empty();
-        if sample > SLOW_COPY_DELAY && target_rate < own_rate / 5 && !awaits_first_test {
+        let is_current = |&(&node, it): &(&Principal, &(Duration, Instant))| {
+            node != target && now - it.1 < STATUS_INTERVAL * 2
+        };
+        let other_lags = self.lags.iter().filter(is_current).map(|(_, it)| it.0);
+        let min_lag = SLOW_COPY_DELAY.max(other_lags.min().unwrap_or_default() * LAG_FACTOR);
+        let is_slow = sample > min_lag && target_rate < own_rate / 5;
+        if is_slow && !awaits_first_test && !context.is_delivering() {
             let known = self.delays.entry(target).or_insert((sample, now));
             *known = (known.0.max(sample), now);
         }
@@ -232,13 +256,9 @@ impl Partners {
             && used_sites.iter().all(|&site| site == used_sites[0]);
         let ring = context.placement.list_successors(own);
         let paired_site = context.placement.find_paired_site(own);
-        let is_paired = |node| {
-            let lag = self
-                .lags
-                .get(&node)
-                .filter(|it| now - it.1 < NODE_LOST_TIMEOUT);
-            get_site(&node) == paired_site && lag.is_none_or(|it| it.0 < SLOW_COPY_DELAY / 4)
-        };
+        let is_congested = self.is_congested(context, now);
+        let is_paired =
+            |node| get_site(&node) == paired_site && !is_congested && !self.is_lagging(node, now);
         (ring.iter().chain(context.loads.keys()).copied())
             .filter(|&node| node != own && !(needs_other_site && shares_site(node)))
             .filter(|node| !tried.contains(node))
@@ -252,6 +272,17 @@ impl Partners {
                     context.weigh_copies(node, count_copies(node)),
                 )
             })
+    }
+
+    /// Returns whether uploads wait at the holder while its copies lag. It then needs the links to all sites.
+    pub fn is_congested(&self, context: &CopyContext, now: Instant) -> bool {
+        (context.loads.get(&context.own)).is_some_and(|it| it.is_busy)
+            && self.lags.keys().any(|&node| self.is_lagging(node, now))
+    }
+
+    fn is_lagging(&self, node: Principal, now: Instant) -> bool {
+        (self.lags.get(&node))
+            .is_some_and(|it| now - it.1 < NODE_LOST_TIMEOUT && it.0 >= SLOW_COPY_DELAY / 4)
     }
 
     /// Returns whether `node` has failed so recently that the leader may not know yet whether it is down.

@@ -8,6 +8,13 @@ use crate::timeouts::{AdaptiveTimeout, Timeouts};
 /// The most bytes of folds that a coordinator syncs per second, however large a sum is. A body thus waits for its
 /// fold no longer than for its upload at 80 Mbit/s.
 const SUM_RATE: f64 = 10e6;
+/// While uploads wait at most nodes, each byte of a fold delays them all. A fold then waits for this many bodies, whose
+/// bytes are over ten times its own, but for no longer than this many usual intervals, or than this time.
+const BACKLOG_BODY_COUNT: usize = 160;
+const BACKLOG_INTERVAL_COUNT: u32 = 20;
+const MAX_BACKLOG_INTERVAL: Duration = Duration::from_secs(4);
+/// The reads of a replacement would then be this many times slower.
+const BACKLOG_READ_FACTOR: u32 = 5;
 /// The bytes per second at which a healthy node reads bodies from another site.
 const SOURCE_RATE: f64 = 100e6;
 /// The longest pause after a slow fold, which may only have waited for the end of an outage.
@@ -40,14 +47,18 @@ impl FoldPacer {
         &self,
         (body_count, sum_length): (usize, usize),
         timeouts: &Timeouts,
+        has_backlog: bool,
     ) -> Duration {
         let latency = compute_latency(timeouts);
         let work = self.estimate_duration(timeouts) - latency;
         let pause = work.min(MAX_PAUSE) * u32::from(body_count < AMORTIZED_BODY_COUNT);
-        let interval = Duration::from_secs_f64(sum_length as f64 / SUM_RATE)
-            .max(work + pause)
-            .max(MIN_INTERVAL)
-            .max(latency / OVERLAP_COUNT);
+        let sum_time = Duration::from_secs_f64(sum_length as f64 / SUM_RATE);
+        let backlog_time = (sum_time * BACKLOG_INTERVAL_COUNT).min(MAX_BACKLOG_INTERVAL);
+        let interval = (sum_time
+            .max(backlog_time * u32::from(has_backlog && body_count < BACKLOG_BODY_COUNT)))
+        .max(work + pause)
+        .max(MIN_INTERVAL)
+        .max(latency / OVERLAP_COUNT);
         (self.latest_start).map_or(Duration::ZERO, |start| start + interval)
     }
 
@@ -62,6 +73,7 @@ impl FoldPacer {
         adders: impl Iterator<Item = Adder>,
         sum_length: usize,
         timeouts: &Timeouts,
+        has_backlog: bool,
     ) -> Duration {
         let (mut added_counts, mut moved_counts) = (BTreeMap::new(), BTreeMap::new());
         for Adder { node, source } in adders {
@@ -75,7 +87,8 @@ impl FoldPacer {
         let reads = Duration::from_secs_f64((moved_count * sum_length) as f64 / SOURCE_RATE)
             + compute_latency(timeouts) * u32::from(moved_count > 0);
         // A replacement must read the late node's bodies from other sites, so waiting that long is never much worse.
-        let replacement = Duration::from_secs_f64((added_count * sum_length) as f64 / SOURCE_RATE);
+        let replacement = Duration::from_secs_f64((added_count * sum_length) as f64 / SOURCE_RATE)
+            * if has_backlog { BACKLOG_READ_FACTOR } else { 1 };
         let minimum = timeouts
             .compute_range_timeout(added_count, sum_length)
             .max(replacement)
@@ -103,12 +116,34 @@ mod tests {
             source: None,
         };
         let mut pacer = FoldPacer::default();
-        let delay = pacer.compute_hedge_delay([adder; 100].into_iter(), sum_length, &timeouts);
+        let delay =
+            pacer.compute_hedge_delay([adder; 100].into_iter(), sum_length, &timeouts, false);
         assert_eq!(delay, Duration::from_millis(5_500));
         pacer.record_start(Duration::ZERO);
         (0..2).for_each(|_| pacer.record_duration(Duration::from_secs(2)));
         let starts =
-            [10, 160].map(|count| pacer.compute_start_time((count, sum_length), &timeouts));
+            [10, 160].map(|count| pacer.compute_start_time((count, sum_length), &timeouts, false));
         assert_eq!(starts.map(|start| start.as_secs()), [3, 2]);
+    }
+
+    #[test]
+    fn folds_are_rarer_and_are_replaced_later_while_uploads_wait() {
+        let (mut pacer, timeouts) = (FoldPacer::default(), Timeouts::from_round_trip_ms(0));
+        pacer.record_start(Duration::ZERO);
+        for (work, expected_ms) in [
+            ((100, 10_000), 25),
+            ((100, 5_000_000), 4_000),
+            ((160, 5_000_000), 500),
+            ((100, 50_000_000), 5_000),
+        ] {
+            let start = pacer.compute_start_time(work, &timeouts, true);
+            assert_eq!(start.as_millis(), expected_ms);
+        }
+        let adder = Adder {
+            node: Principal::new(Role::Ingest, 1),
+            source: None,
+        };
+        let delay = pacer.compute_hedge_delay([adder; 20].into_iter(), 5_000_000, &timeouts, true);
+        assert_eq!(delay, Duration::from_secs(5));
     }
 }

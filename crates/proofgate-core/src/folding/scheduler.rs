@@ -452,8 +452,11 @@ impl FoldScheduler {
         } else if self.pipeline.iter().any(is_late) {
             None
         } else {
-            let due_at = (self.pacer)
-                .compute_start_time((body_count, get_sum_length(round)), &health.timeouts);
+            let due_at = (self.pacer).compute_start_time(
+                (body_count, get_sum_length(round)),
+                &health.timeouts,
+                health.has_common_backlog(),
+            );
             Some(due_at.max(self.retry_at))
         }
     }
@@ -489,7 +492,9 @@ impl FoldScheduler {
         now: Duration,
     ) -> ScheduledFold {
         let (sum_length, timeouts) = (get_sum_length(round), &inputs.health.timeouts);
-        let delay = (self.pacer).compute_hedge_delay(plan.list_adders(), sum_length, timeouts);
+        let has_backlog = inputs.health.has_common_backlog();
+        let delay =
+            (self.pacer).compute_hedge_delay(plan.list_adders(), sum_length, timeouts, has_backlog);
         // Each rival gets twice as long as the previous one, so a slow one completes beside a fold that hangs.
         let doubling_count = (self.rival_count + 1) * u32::from(!self.stragglers.is_empty());
         plan.hedge_delay =

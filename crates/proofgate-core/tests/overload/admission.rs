@@ -1,6 +1,9 @@
-//! The admission of small bodies, which the simulated machines do not model.
+//! The admission of small bodies, and behind links between sites, neither of which the simulated machines model.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use proofgate_core::flow::*;
 
@@ -71,4 +74,26 @@ fn statuses_are_rare_only_after_a_long_wait_in_a_long_queue() {
         let interval = admission.compute_status_interval(Duration::from_millis(waited_ms));
         assert_eq!(interval.as_millis(), expected_ms);
     }
+}
+
+/// Each body arrives within two steps, and the links to the other sites copy two per step.
+#[test]
+fn whole_bodies_keep_the_links_between_sites_busy_and_stay_bounded() {
+    let (mut admission, now) = (queue_uploads(1_000, BLOCK_BYTES), Instant::now());
+    let (mut arriving, mut whole) = (VecDeque::from([Vec::new()]), VecDeque::new());
+    for step in 0..200 {
+        arriving.push_back(admission.grant_uploads(now));
+        for key in arriving.pop_front().unwrap() {
+            admission.mark_received(key);
+            whole.push_back(key);
+        }
+        let length = whole.len();
+        assert!(
+            step < 20 || (2..=24).contains(&length),
+            "{length} bodies in step {step}"
+        );
+        (whole.drain(..length.min(2))).for_each(|key| admission.remove_upload(key));
+        admission.adjust_limit(NodeLoad::default());
+    }
+    assert_eq!(admission.get_backlog().unwrap().0, Bottleneck::Network);
 }

@@ -211,6 +211,7 @@ impl World {
             load: PartnerLoad {
                 write_rate: state.write_rate as u32,
                 idle_millicores,
+                is_busy: state.admission.get_backlog().is_some(),
             },
             is_saturated: state.admission.get_backlog().is_some(),
             is_disk_slow: is_coordinator && disk >= SLOW_SYNC_DURATION,

@@ -11,6 +11,7 @@ mod leader;
 mod limits;
 mod link_tests;
 mod nodes;
+mod partners;
 mod resources;
 mod scenario;
 #[path = "../support/mod.rs"]

@@ -107,6 +107,7 @@ pub fn create_context<'a>(own: Principal, view: &'a View) -> CopyContext<'a> {
         round_trip: ROUND_TRIP,
         verifier_sites: &view.verifier_sites,
         copy_count: COPY_COUNT,
+        download_count: 0,
     }
 }
 
@@ -229,9 +230,6 @@ impl World {
         let load = NodeLoad {
             round_trip: round_trip + self.scenario.unrelated_delay * u32::from(is_in_burst),
             write_time: self.get_delay(node, Kind::Disk),
-            copy_delay: self.nodes[&node]
-                .partners
-                .get_current_lag(self.get_instant()),
             verifier_delay: self.get_verifier_delay(node),
             commit_time: Duration::ZERO,
         };
@@ -497,6 +495,7 @@ impl World {
             return (body.block_times).resize(body.bytes as usize / BLOCK_BYTES, self.now);
         }
         body.bytes = self.body_bytes;
+        node.admission.mark_received(id);
         (body.block_times).resize((body.bytes as usize).div_ceil(BLOCK_BYTES), self.now);
         node.completed_upload_count += u64::from(transfer.is_upload());
         self.report.coordinator_body_count += u32::from(transfer.node.role == Role::Coordinator);

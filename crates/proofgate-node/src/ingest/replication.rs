@@ -79,6 +79,9 @@ impl CopyPlan {
     pub async fn send_copies(self) -> Result<Vec<StoredCopy>, Status> {
         let ingest = &self.ingest;
         let client = match self.bodies.get_body_length() > BLOCK_BYTES {
+            true if ingest.has_congested_links() => {
+                ingest.partners.bulk_clients.get_shared_client()
+            }
             true => &ingest.partners.bulk_clients.choose_client(),
             false => &ingest.node.client,
         };
@@ -217,12 +220,19 @@ impl UploadPlan for CopyPlan {
 }
 
 impl Ingest {
+    fn has_congested_links(&self) -> bool {
+        let received = self.leader_connection.get_state();
+        let context = self.create_copy_context(&received);
+        (self.partners.state.lock()).is_congested(&context, Instant::now().into())
+    }
+
     pub(super) fn create_copy_context<'a>(&self, received: &'a ReceivedView) -> CopyContext<'a> {
         let view = &received.view;
         let describe_load = |node: &IngestView| {
             let load = PartnerLoad {
                 write_rate: node.write_rate,
                 idle_millicores: node.idle_millicores,
+                is_busy: node.is_busy,
             };
             (node.endpoint.principal, load)
         };
@@ -234,6 +244,7 @@ impl Ingest {
             round_trip: view.get_timeouts().round_trip,
             verifier_sites: &received.verifier_sites,
             copy_count: view.get_copy_count(),
+            download_count: self.node.bank_downloads.count_open(),
         }
     }
 }

@@ -341,6 +341,7 @@ impl OpenUpload {
         };
         let received_at = Instant::now();
         if self.origin == Origin::Bank {
+            ingest.upload_queue.mark_received(self.key);
             if is_new {
                 (ingest.node.monitor.metrics).record_upload(bodies.get_body_length());
             }

@@ -59,6 +59,10 @@ impl UploadQueue {
         }
     }
 
+    pub fn mark_received(&self, key: u64) {
+        self.state.lock().admission.mark_received(key);
+    }
+
     pub fn remove_upload(&self, key: u64) {
         self.update_state(|state| {
             state.responders.remove(&key);
@@ -141,7 +145,6 @@ impl Ingest {
         NodeLoad {
             round_trip: start.elapsed(),
             write_time: self.store.take_write_time(),
-            copy_delay: (self.partners.state.lock()).get_current_lag(Instant::now().into()),
             verifier_delay: self.proofs.get_delay(),
             commit_time: commit_time.max(self.claim_client.get_latency()),
         }

@@ -50,6 +50,10 @@ impl Pool {
             (received.received_at).map_or(Duration::ZERO, |instant| started_at - instant);
         let ingest = view.ingest.iter().map(|ingest| {
             let load = IngestLoad {
+                // A holder takes a partner that receives nothing for a slow one.
+                write_rate: ingest.write_rate,
+                idle_millicores: ingest.idle_millicores,
+                is_saturated: ingest.is_busy,
                 address: Some(ingest.endpoint.address.clone()),
                 upload_count: ingest.upload_count,
                 ..IngestLoad::default()
