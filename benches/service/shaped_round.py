@@ -207,7 +207,8 @@ def main() -> None:
     ]
     if not (bank_cores := list(cores)):
         parser.error(f"{len(machines)} machines of {arguments.machine_cores} cores leave no core")
-    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
+    _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
     create_network(machines, arguments)
     run_round(machines, bank_cores, arguments)
 
