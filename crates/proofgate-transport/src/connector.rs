@@ -81,7 +81,6 @@ pub(crate) async fn open_connection(
                 // The default of 64 KiB splits each frame between two system calls.
                 stream.get_mut().1.set_buffer_limit(Some(CHUNK_BYTES));
             }
-            if crate::is_trial("big") { stream.get_mut().1.set_buffer_limit(Some(512 << 10)); }
             // In TLS 1.3 a client learns from the first record whether its certificate was accepted.
             if stream
                 .fill_buf()
@@ -127,7 +126,7 @@ pub(crate) async fn open_connection(
     let (sender, mut connection) = h2::client::Builder::new()
         .initial_window_size(RESPONSE_WINDOW)
         .initial_connection_window_size(profile.connection_window.max(2 * RESPONSE_WINDOW))
-        .max_frame_size(if crate::is_trial("big") { 257 << 10 } else { MAX_RESPONSE_FRAME_BYTES })
+        .max_frame_size(MAX_RESPONSE_FRAME_BYTES)
         .max_header_list_size(MAX_HEADER_BYTES)
         // Late responses to cancelled calls count as errors, and must not close the connection.
         .max_local_error_reset_streams(None)

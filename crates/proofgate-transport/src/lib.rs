@@ -102,10 +102,3 @@ pub struct Peer {
     /// The Ed25519 key, which serves both TLS and message signatures.
     pub public_key: PublicKey,
 }
-
-/// Returns whether the trial `name` is selected.
-pub fn is_trial(name: &str) -> bool {
-    static NAMES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("TRIALS").unwrap_or_default());
-    NAMES.split('+').any(|it| it == name)
-}

@@ -82,15 +82,15 @@ impl ReadAhead {
     ) -> Poll<io::Result<Vec<u8>>> {
         if self.coalesces && self.unanswered_bytes >= READ_BYTES && self.coalescing_timer.is_none()
         {
-            set_low_water_mark(socket, get_read_bytes() as i32);
-            self.coalescing_timer = Some(Box::pin(sleep(get_delay())));
+            set_low_water_mark(socket, READ_BYTES as i32);
+            self.coalescing_timer = Some(Box::pin(sleep(COALESCING_DELAY)));
         }
         let is_due =
             (self.coalescing_timer.as_mut()).is_some_and(|it| it.as_mut().poll(context).is_ready());
         if !is_due {
             ready!(socket.poll_read_ready(context))?;
         }
-        let mut buffer = Vec::with_capacity(get_read_bytes() + if crate::is_trial("co") { 32 << 10 } else { 0 });
+        let mut buffer = Vec::with_capacity(READ_BYTES);
         // The socket is not ready below its mark, so this bypasses the runtime.
         if is_due
             && rustix::io::read(&*socket, spare_capacity(&mut buffer)).or_else(ignore_empty)? == 0
@@ -102,18 +102,10 @@ impl ReadAhead {
             ready!(pin!(socket.read_buf(&mut buffer)).poll(context))?;
         }
         if let Some(timer) = &mut self.coalescing_timer {
-            timer.as_mut().reset(Instant::now() + get_delay());
+            timer.as_mut().reset(Instant::now() + COALESCING_DELAY);
         }
         Poll::Ready(Ok(buffer))
     }
-}
-
-fn get_read_bytes() -> usize {
-    if crate::is_trial("co") { 256 << 10 } else { READ_BYTES }
-}
-
-fn get_delay() -> Duration {
-    if crate::is_trial("co") { Duration::from_millis(25) } else { COALESCING_DELAY }
 }
 
 fn ignore_empty(error: rustix::io::Errno) -> io::Result<usize> {

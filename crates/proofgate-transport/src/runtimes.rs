@@ -32,8 +32,6 @@ pub(crate) struct RuntimeGuard(Vec<Runtime>);
 /// Returns the number of threads for banks of a server on the current runtime.
 pub(crate) fn count_bank_threads() -> usize {
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    if crate::is_trial("b1") { return 1; }
-    if crate::is_trial("w1") { return 4; }
     core_count.min(THREADS_PER_WORKER * Handle::current().metrics().num_workers())
 }
 

@@ -188,13 +188,12 @@ impl Server {
         let pacer = (bank.is_some() && is_remote).then(|| self.pacer.clone());
         stream.get_mut().0.traffic_reporter = pacer.clone().map(TrafficReporter::new);
 
-        if crate::is_trial("big") { stream.get_mut().1.set_buffer_limit(Some(512 << 10)); }
         let profile = get_profile(peer.principal.role);
         let mut builder = h2::server::Builder::new();
         builder
             .initial_window_size(profile.stream_window)
             .initial_connection_window_size(profile.connection_window)
-            .max_frame_size(match (crate::is_trial("big"), bank.is_some()) { (true, true) => 64 << 10, (true, false) => 257 << 10, _ => profile.max_frame_bytes })
+            .max_frame_size(profile.max_frame_bytes)
             .max_header_list_size(MAX_HEADER_BYTES);
         match &bank {
             Some(bank) => builder

@@ -52,7 +52,7 @@ pub fn tune_socket(socket: &TcpStream) -> io::Result<()> {
     // Loss-based algorithms collapse at 1% loss, fill deep queues and restart after an idle period.
     // Where the administrator does not permit BBR, the call fails and the default remains.
     #[cfg(target_os = "linux")]
-    let _ = options.set_tcp_congestion(if crate::is_trial("cubic") { &b"cubic"[..] } else { &b"bbr"[..] });
+    let _ = options.set_tcp_congestion(b"bbr");
     #[cfg(target_os = "linux")]
     open_receive_window(socket);
     Ok(())

@@ -38,31 +38,12 @@ pub fn run_node(
     future: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<()> {
     #[cfg(target_os = "linux")]
-    if !proofgate_transport::is_trial("slice") { request_short_time_slices(); }
-    if proofgate_transport::is_trial("thp") { request_huge_pages(); }
-    let max_worker_count = if proofgate_transport::is_trial("w1") { 1 } else { max_worker_count };
+    request_short_time_slices();
     delay_memory_purges();
     let core_count = std::thread::available_parallelism()?.get();
     let mut builder = Builder::new_multi_thread();
     builder.worker_threads(core_count.min(max_worker_count));
-    let counter = std::sync::atomic::AtomicUsize::new(0);
-    builder.thread_name_fn(move || {
-        let index = counter.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-        String::from(if index < max_worker_count { "worker" } else { "blocking" })
-    });
     run_future(builder, future)
-}
-
-#[allow(unsafe_code)]
-fn request_huge_pages() {
-    let maps = std::fs::read_to_string("/proc/self/maps").unwrap_or_default();
-    for line in maps.lines() {
-        let (start, end) = line.split(' ').next().unwrap().split_once('-').unwrap();
-        let [start, end] = [start, end].map(|it| usize::from_str_radix(it, 16).unwrap());
-        if end - start >= 256 << 20 {
-            unsafe { libc::madvise(start as *mut libc::c_void, end - start, libc::MADV_HUGEPAGE) };
-        }
-    }
 }
 
 /// A receipt waits for dozens of wake-ups: journal/receipt-latency.md. From Linux 6.12 on, a thread
