@@ -14,6 +14,7 @@ const MAX_REQUESTS: usize = 2 * PIPELINE_DEPTH;
 
 pub(crate) struct PeerLimiter {
     capacity: usize,
+    max_request_count: usize,
     semaphores: Mutex<HashMap<Principal, Arc<Semaphore>>>,
 }
 
@@ -22,8 +23,15 @@ impl PeerLimiter {
     pub fn new(capacity: usize) -> Self {
         Self {
             capacity,
+            max_request_count: MAX_REQUESTS,
             semaphores: Mutex::default(),
         }
+    }
+
+    /// Sets the limit on one peer's running and waiting requests.
+    pub fn with_max_request_count(mut self, max_request_count: usize) -> Self {
+        self.max_request_count = max_request_count;
+        self
     }
 
     /// Waits until `peer` has room for `cost`. A request that costs more than the capacity runs alone.
@@ -37,8 +45,8 @@ impl PeerLimiter {
             .or_insert_with(create_semaphore)
             .clone();
         // The map and each request hold one reference.
-        if Arc::strong_count(&semaphore) > MAX_REQUESTS + 1 {
-            let message = format!("{peer} has {MAX_REQUESTS} requests in progress");
+        if Arc::strong_count(&semaphore) > self.max_request_count + 1 {
+            let message = format!("{peer} has {} requests in progress", self.max_request_count);
             return Err(to_retry(message));
         }
         let permit = semaphore.acquire_many_owned(cost.clamp(1, self.capacity) as u32);

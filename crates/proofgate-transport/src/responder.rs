@@ -53,7 +53,8 @@ impl DownloadChunks {
         self
     }
 
-    /// Keeps `guard` until a bank has acknowledged the last chunk. HTTP/2 and the socket buffer over 512 KiB.
+    /// Keeps `guard` until a bank has acknowledged the last chunk: HTTP/2 and the socket buffer over 512 KiB. For
+    /// another caller, it is kept until HTTP/2 has released the response and all chunks.
     pub fn with_guard(mut self, guard: impl Send + Sync + 'static) -> Self {
         self.guard = Some(Box::new(guard));
         self
@@ -121,18 +122,24 @@ pub(crate) struct Responder {
     headers: SendResponse<Message>,
     body: Option<SendStream<Message>>,
     pacer: Option<Arc<Pacer>>,
-    /// Follows the queued payloads of a bank, whose call is in progress until they are sent.
-    queue: Option<(Arc<oneshot::Sender<()>>, oneshot::Receiver<()>)>,
+    /// Follows the queued payloads of a bank or of a call with a guard. That call is in progress until they are sent.
+    queue: Option<PayloadQueue>,
+}
+
+type PayloadQueue = (Arc<oneshot::Sender<()>>, oneshot::Receiver<()>);
+
+fn create_payload_queue() -> PayloadQueue {
+    let (sender, receiver) = oneshot::channel();
+    (sender.into(), receiver)
 }
 
 impl Responder {
     pub fn new(headers: SendResponse<Message>, pacer: Option<Arc<Pacer>>, is_bank: bool) -> Self {
-        let queue = is_bank.then(oneshot::channel);
         Self {
             headers,
             body: None,
             pacer,
-            queue: queue.map(|(sender, receiver)| (sender.into(), receiver)),
+            queue: is_bank.then(create_payload_queue),
         }
     }
 
@@ -198,6 +205,9 @@ impl Responder {
             Ok(parts) => parts,
             Err(status) => return self.send_error(status),
         };
+        if guard.is_some() {
+            self.queue.get_or_insert_with(create_payload_queue);
+        }
         let send = async {
             match self.send_messages(caller, message, chunks).await {
                 Ok(()) => self.send_success(),
@@ -206,9 +216,9 @@ impl Responder {
             if let Some((sender, receiver)) = self.queue.take() {
                 drop(sender);
                 _ = receiver.await;
-                guard
-                    .into_iter()
-                    .for_each(|it| caller.connection.keep_until_delivered(it));
+                if let Some(guard) = guard.filter(|_| caller.bank.is_some()) {
+                    caller.connection.keep_until_delivered(guard);
+                }
             }
         };
         let is_expired = tokio::select! {

@@ -7,14 +7,14 @@ use futures::FutureExt;
 use proofgate_core::{Principal, SubmissionId};
 use proofgate_dataplane::body::RoundBodies;
 use proofgate_proof::{Multiplier, PackedTerm, sum_terms};
-use proofgate_transport::{Router, Status};
+use proofgate_transport::{DownloadChunks, Peer, Router, Status};
 use tokio::sync::Semaphore;
 
 use super::Ingest;
 use crate::{
     failpoint,
     node::{run_blocking, to_retry},
-    sums::{FoldJob, LocalHolder, Reducer, SourcedSums, SumRange, check_blocks},
+    sums::{FoldJob, LocalHolder, RangeBudget, Reducer, SourcedSums, SumRange, check_blocks},
 };
 
 /// The bodies of one pass. The ranges of those that were spilled are in memory at once.
@@ -23,6 +23,7 @@ const MAX_TERM_COUNT: usize = 32;
 struct ShareAdder {
     ingest: Arc<Ingest>,
     sourced_sums: SourcedSums,
+    budget: RangeBudget,
     /// One for each core, and at least two. A hung read keeps its permit.
     threads: Arc<Semaphore>,
 }
@@ -33,6 +34,7 @@ pub(super) fn add_routes(router: Router, ingest: &Arc<Ingest>) -> Router {
     let adder = Arc::new(ShareAdder {
         ingest: ingest.clone(),
         sourced_sums: SourcedSums::new(ingest.node.sum_client.clone()),
+        budget: RangeBudget::new(),
         threads: Semaphore::new(core_count.max(2)).into(),
     });
     let local_adder = adder.clone();
@@ -44,13 +46,27 @@ pub(super) fn add_routes(router: Router, ingest: &Arc<Ingest>) -> Router {
         local_holder,
     );
     router
-        .route(&adder, |adder: Arc<ShareAdder>, _, request| {
-            adder.sum_range(request)
-        })
-        .route(&reducer, Reducer::handle_reduce)
+        .route_download(&adder, ShareAdder::handle_sum)
+        .route_download(&reducer, Reducer::handle_reduce)
 }
 
 impl ShareAdder {
+    async fn handle_sum(
+        self: Arc<Self>,
+        peer: Peer,
+        request: SumRange,
+    ) -> Result<(Result<Bytes, Principal>, DownloadChunks), Status> {
+        let bodies = self.ingest.open_round(request.job.round).await?;
+        let parameters = bodies.context.parameters;
+        check_blocks(&parameters, &request.blocks)?;
+        let byte_count = parameters.get_packed_range(request.blocks.clone()).len();
+        let reservation = self
+            .budget
+            .reserve_bytes(peer.principal, byte_count)
+            .await?;
+        Ok((self.sum_range(request).await?, reservation))
+    }
+
     /// Returns the encoded range, or the source that has failed.
     async fn sum_range(
         self: Arc<Self>,
@@ -60,17 +76,21 @@ impl ShareAdder {
         let (round, bodies) = (job.round, self.ingest.open_round(job.round).await?);
         let parameters = bodies.context.parameters;
         check_blocks(&parameters, &blocks)?;
-        let sourced_sum = match job.sources.is_empty() {
+        let sourced_range = match job.sources.is_empty() {
             true => None,
             false => match self.sourced_sums.compute_sum(parameters, &job).await {
-                Ok(sum) => Some(sum),
+                // The request is charged for one range, so it must not retain the whole sum while it waits for a thread.
+                Ok(sum) => {
+                    let packed = &sum[sum.len() - parameters.get_masked_update_len()..];
+                    Some(packed[parameters.get_packed_range(blocks.clone())].to_vec())
+                }
                 failure => return Ok(failure),
             },
         };
         let permit = self.threads.clone().acquire_owned().await;
         let sum = run_blocking(move || {
             let _permit = permit;
-            add_share(&bodies, &job, blocks, sourced_sum)
+            add_share(&bodies, &job, blocks, sourced_range)
         });
         match sum.await {
             Ok(sum) => Ok(Ok(failpoint::flip_bit("wrong_sum", sum).into())),
@@ -85,12 +105,12 @@ impl ShareAdder {
     }
 }
 
-/// Returns the encoded `blocks` of `sourced_sum` plus the other bodies of `job`, or those that are missing or malformed.
+/// Returns the encoding of the packed `sourced_range` plus `blocks` of the other bodies of `job`, or those that are missing or malformed.
 fn add_share(
     bodies: &RoundBodies,
     job: &FoldJob,
     blocks: Range<usize>,
-    sourced_sum: Option<Bytes>,
+    sourced_range: Option<Vec<u8>>,
 ) -> Result<Vec<u8>, Vec<SubmissionId>> {
     let parameters = &bodies.context.parameters;
     let ids = job.shares.iter().flat_map(|(_, ids)| ids.iter().copied());
@@ -108,9 +128,8 @@ fn add_share(
         }));
         terms.extend(match &sum {
             Some(earlier) => Some(PackedTerm::from_range(earlier)),
-            None => (sourced_sum.as_ref()).map(|sourced| {
-                PackedTerm::from_sum(parameters, sourced, blocks.clone(), Multiplier::ONE)
-            }),
+            None => (sourced_range.as_deref())
+                .map(|packed| PackedTerm::from_update([packed], Multiplier::ONE)),
         });
         match sum_terms(parameters, blocks.clone(), terms) {
             Ok(total) if batch.len() < MAX_TERM_COUNT => return Ok(total),

@@ -8,9 +8,10 @@ use proofgate_core::{
     Digest, Principal, SubmissionId, protobuf::Message, timeouts::SUM_WINDOW_BYTES,
 };
 use proofgate_proof::{Parameters, sum_terms};
-use proofgate_transport::{Endpoint, Peer, Status};
+use proofgate_transport::{DownloadChunks, Endpoint, Peer, Status};
 
 use super::{
+    budget::RangeBudget,
     messages::{FoldJob, ReduceRange, SumRange},
     ranges::{check_blocks, count_bytes, list_terms, retry_once},
     shared_work::{PartResult, SharedWork},
@@ -34,6 +35,7 @@ pub(crate) struct Reducer {
     leader_connection: Arc<LeaderConnection>,
     local_holder: LocalHolder,
     reductions: SharedWork,
+    budget: RangeBudget,
 }
 
 impl Reducer {
@@ -47,30 +49,39 @@ impl Reducer {
             leader_connection,
             local_holder,
             reductions: SharedWork::new(MAX_CACHED_BYTES),
+            budget: RangeBudget::new(),
         })
     }
 
     pub async fn handle_reduce(
         self: Arc<Self>,
-        _: Peer,
+        peer: Peer,
         mut request: ReduceRange,
-    ) -> Result<PartResult, Status> {
+    ) -> Result<(PartResult, DownloadChunks), Status> {
         if request.job.shares.is_empty() {
             return Err(Status::invalid_argument("a fold needs a share"));
         }
         let round = self.leader_connection.get_round(request.job.round).await?;
         let parameters = round.context.parameters;
         check_blocks(&parameters, &request.blocks)?;
+        // The range of each share, and their sum.
+        let range_bytes = parameters.get_packed_range(request.blocks.clone()).len();
+        let byte_count = (request.job.shares.len() + 1) * range_bytes;
+        let reservation = self
+            .budget
+            .reserve_bytes(peer.principal, byte_count)
+            .await?;
         let is_hashed = std::mem::take(&mut request.is_hashed);
         let key = Digest::compute(&schema::ReduceRange::encode_value(&request));
         let reduction = self.clone().reduce_range(parameters, request);
-        Ok(match self.reductions.join_work(key, reduction).await {
+        let result = match self.reductions.join_work(key, reduction).await {
             Ok(range) if is_hashed => {
                 let hash = run_computation(range.len(), move || Digest::compute(&range)).await;
                 Ok(Bytes::copy_from_slice(&hash.0))
             }
             result => result,
-        })
+        };
+        Ok((result, reservation))
     }
 
     async fn reduce_range(

@@ -223,3 +223,32 @@ async fn waiting_requests_of_one_bank_leave_memory_for_the_others() {
     start_call(&consortium.create_client(Principal::new(Role::Bank, 8)));
     gate.wait_for_handlers(10).await;
 }
+
+#[tokio::test]
+async fn guard_of_a_download_is_kept_until_a_node_has_opened_its_window_for_the_last_chunk() {
+    // The last chunk is queued at once, and exceeds the caller's window of 32 MiB.
+    const CHUNK_LENGTHS: [usize; 3] = [15 << 20, 15 << 20, 15 << 20];
+    let (consortium, server, gate) = serve_routes(|router, gate| {
+        router.route_download(gate, async |gate: Arc<Gate>, _, Generate(_)| {
+            let guard = gate.is_open.subscribe();
+            let chunks = CHUNK_LENGTHS.map(|length| Bytes::from(vec![7; length]));
+            let signal_end = std::iter::from_fn(move || {
+                gate.is_open.send_replace(true);
+                None
+            });
+            let chunks = DownloadChunks::from(chunks.into_iter().chain(signal_end));
+            Ok((Bytes::new(), chunks.with_guard(guard)))
+        })
+    });
+    let client = consortium.create_client(NODE);
+    let download = client.download(&server.endpoint, Generate(0), TIMEOUT);
+    let (_, mut download) = download.await.unwrap();
+    gate.wait_until_open().await;
+    assert_eq!(gate.is_open.receiver_count(), 1);
+    let mut byte_count = 0;
+    while let Some(piece) = download.read_piece().await.unwrap() {
+        byte_count += piece.len();
+    }
+    assert_eq!(byte_count, CHUNK_LENGTHS.iter().sum::<usize>());
+    gate.wait_for_handlers(0).await;
+}
