@@ -17,6 +17,7 @@ use crate::{
     relay::open_tunnel,
     server_wait::WAIT_PROTOCOL,
     socket::{configure_socket, tune_socket},
+    watchdog::poll_when_woken,
     wire::{BULK_PROTOCOL, MAX_HEADER_BYTES, Message},
 };
 
@@ -137,10 +138,15 @@ pub(crate) async fn open_connection(
     let (connection, task_activity) = (Box::pin(connection), activity.clone());
     let keepalive = profile.client_keepalive.adapt_to_round_trip(round_trip);
     let task = tokio::spawn(async move {
+        let failure = poll_when_woken(async {
+            tokio::select! {
+                () = identity.wait_until_distrusted(credentials, chain), if is_node => {}
+                () = task_activity.wait_until_dead(ping_pong, &keepalive) => {}
+            }
+        });
         tokio::select! {
             _ = connection => {}
-            () = identity.wait_until_distrusted(credentials, chain), if is_node => {}
-            () = task_activity.wait_until_dead(ping_pong, &keepalive) => {}
+            () = failure => {}
         }
         task_activity.retire();
     });

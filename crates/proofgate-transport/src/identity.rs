@@ -1,6 +1,7 @@
 //! The key and certificates of one principal, and their TLS configuration.
 
 use std::{
+    convert::Infallible,
     ops::RangeBounds,
     path::{Path, PathBuf},
     sync::Arc,
@@ -18,6 +19,7 @@ use rustls::{
     sign::{CertifiedKey, SingleCertAndKey},
     version::TLS13,
 };
+use tokio::sync::Notify;
 
 use crate::{
     Peer, Peers,
@@ -51,8 +53,10 @@ struct Inner {
     signing_key: PrivateKey,
     /// The credentials, and the contents of the files from which they were built.
     current: Mutex<(Credentials, CertificateFiles)>,
-    /// When an open connection last had the files read.
-    checked_at: Mutex<Instant>,
+    /// Signals each replacement of the credentials.
+    replaced: Notify,
+    /// When an open connection last had the files read. The one that holds the lock reads them for all.
+    checked_at: tokio::sync::Mutex<tokio::time::Instant>,
     expiry_logged_at: Mutex<Option<Instant>>,
     renewal_checked_at: Mutex<Option<Instant>>,
     expiring_peers: ExpiringPeers,
@@ -92,7 +96,8 @@ impl Identity {
             peer: credentials.peer,
             signing_key,
             current: Mutex::new((credentials, files)),
-            checked_at: Mutex::new(Instant::now()),
+            replaced: Notify::new(),
+            checked_at: tokio::time::Instant::now().into(),
             expiry_logged_at: Mutex::default(),
             renewal_checked_at: Mutex::default(),
             expiring_peers: ExpiringPeers::default(),
@@ -283,28 +288,48 @@ impl Identity {
     }
 
     /// Returns once the current authorities reject `chain`, which a peer has presented to `credentials`.
+    /// A connection is not woken while the credentials stay the same: `journal/wake-ups.md`.
     pub(crate) async fn wait_until_distrusted(
         &self,
-        mut credentials: Credentials,
+        credentials: Credentials,
         chain: Vec<CertificateDer<'static>>,
     ) {
+        tokio::select! {
+            () = self.wait_for_rejection(credentials, &chain) => {}
+            never = self.poll_certificate_files() => match never {},
+        }
+    }
+
+    async fn wait_for_rejection(
+        &self,
+        mut credentials: Credentials,
+        chain: &[CertificateDer<'static>],
+    ) {
+        let get_current = || self.0.current.lock().0.clone();
+        let is_trusted = |verifier: &Verifier| {
+            (verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())).is_ok()
+        };
         loop {
-            tokio::time::sleep(TRUST_CHECK_INTERVAL).await;
-            if let Some(mut checked_at) = self.0.checked_at.try_lock()
-                && checked_at.elapsed() >= TRUST_CHECK_INTERVAL
-            {
-                *checked_at = Instant::now();
-                self.refresh_credentials();
+            let replaced = self.0.replaced.notified();
+            if Arc::ptr_eq(&credentials.server_config, &get_current().server_config) {
+                replaced.await;
             }
-            let previous = std::mem::replace(&mut credentials, self.0.current.lock().0.clone());
-            let is_trusted = |verifier: &Verifier| {
-                (verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now())).is_ok()
-            };
-            if !Arc::ptr_eq(&previous.server_config, &credentials.server_config)
-                && !credentials.verifier.as_ref().is_some_and(is_trusted)
-            {
+            // Thousands of verifications at once would delay the banks' threads.
+            tokio::time::sleep(TRUST_CHECK_INTERVAL.mul_f64(rand::random())).await;
+            credentials = get_current();
+            if !credentials.verifier.as_ref().is_some_and(is_trusted) {
                 return;
             }
+        }
+    }
+
+    /// Refreshes the credentials every [`TRUST_CHECK_INTERVAL`], once all earlier callers have ended.
+    async fn poll_certificate_files(&self) -> Infallible {
+        let mut checked_at = self.0.checked_at.lock().await;
+        loop {
+            tokio::time::sleep_until(*checked_at + TRUST_CHECK_INTERVAL).await;
+            *checked_at = tokio::time::Instant::now();
+            self.refresh_credentials();
         }
     }
 
@@ -315,6 +340,7 @@ impl Identity {
             let credentials = files.build_verified_credentials(&self.0.signing_key)?;
             PkiError::check_principal(self.get_principal(), credentials.peer.principal)?;
             *current = (credentials, files);
+            self.0.replaced.notify_waiters();
         }
         Ok(())
     }
@@ -324,6 +350,7 @@ impl Identity {
         let (credentials, files) = &mut *self.0.current.lock();
         if !credentials.trust_period.contains(&now) {
             *credentials = files.build_credentials(&self.0.signing_key, now)?;
+            self.0.replaced.notify_waiters();
         }
         Ok(())
     }
@@ -439,7 +466,11 @@ impl CertificateFiles {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+    use futures::FutureExt;
     use proofgate_core::BankId;
+    use tokio::time::{sleep, timeout};
 
     use super::*;
     use crate::pki::{Authority, issue_identity};
@@ -456,5 +487,43 @@ mod tests {
             identity.remove_expired_authorities(now).unwrap();
             assert_eq!(identity.0.current.lock().0.verifier.is_some(), expected);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_connection_polls_the_files_and_short_connections_do_not_postpone_a_distrust() {
+        let root = tempfile::tempdir().unwrap();
+        let directory = root.path().join("identity");
+        let issue_from = |name: &str| {
+            let authority = Authority::create(&root.path().join(name)).unwrap();
+            issue_identity(&authority, &directory, BankId(1).into()).unwrap();
+        };
+        issue_from("old");
+        let identity = Identity::load(&directory).unwrap();
+        let chain = decode_certificates(&identity.0.current.lock().1.certificate).unwrap();
+        let poll_count = Arc::new(AtomicUsize::new(0));
+        let open_connection = || {
+            let (credentials, poll_count) = (identity.refresh_credentials(), poll_count.clone());
+            let (identity, chain) = (identity.clone(), chain.clone());
+            let mut wait =
+                async move { identity.wait_until_distrusted(credentials, chain).await }.boxed();
+            tokio::spawn(std::future::poll_fn(move |context| {
+                poll_count.fetch_add(1, Relaxed);
+                wait.poll_unpin(context)
+            }))
+        };
+        let mut connections = Vec::from_iter((0..100).map(|_| open_connection()));
+        sleep(TRUST_CHECK_INTERVAL * 21 / 2).await;
+        assert_eq!(poll_count.load(Relaxed), 100 + 10);
+
+        issue_from("new");
+        let last = connections.pop().unwrap();
+        let close_others = async {
+            for connection in connections {
+                connection.abort();
+                sleep(TRUST_CHECK_INTERVAL / 4).await;
+            }
+        };
+        let (result, ()) = tokio::join!(timeout(TRUST_CHECK_INTERVAL * 2, last), close_others);
+        result.unwrap().unwrap();
     }
 }

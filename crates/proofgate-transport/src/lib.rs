@@ -32,6 +32,7 @@ mod server;
 mod server_wait;
 mod socket;
 mod upload;
+mod watchdog;
 mod wire;
 
 use proofgate_core::{

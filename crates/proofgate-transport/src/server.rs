@@ -37,6 +37,7 @@ use crate::{
     router::Route,
     runtimes::Runtimes,
     socket::tune_socket,
+    watchdog::poll_when_woken,
     wire::{BULK_PROTOCOL, MAX_HEADER_BYTES, Message, MessageReader, RELAY_PROTOCOL},
 };
 
@@ -266,6 +267,14 @@ impl Server {
         let distrusted = session.distrusted.take().expect("taken once");
         let keepalive = &get_profile(session.peer.principal.role).server_keepalive;
         let activity = session.activity.clone();
+        let failure = poll_when_woken(async {
+            tokio::select! {
+                biased;
+                () = sleep(validity.unwrap_or_default()) => "the certificate expired",
+                () = distrusted => "the authority of the certificate is no longer trusted",
+                () = activity.wait_until_dead(ping_pong, keepalive) => "keepalive timeout",
+            }
+        });
         tokio::select! {
             biased;
             Some(_) = displaced => "the bank exceeds max_connections".into(),
@@ -276,9 +285,7 @@ impl Server {
                 }
                 "the connections of banks reach the open file limit".into()
             }
-            () = sleep(validity.unwrap_or_default()) => "the certificate expired".into(),
-            () = distrusted => "the authority of the certificate is no longer trusted".into(),
-            () = activity.wait_until_dead(ping_pong, keepalive) => "keepalive timeout".into(),
+            reason = failure => reason.into(),
             reason = self.accept_requests(session) => reason,
         }
     }
