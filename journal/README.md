@@ -132,6 +132,7 @@ their time; [docs/](../docs) has the current ones.
 | [trees.md](trees.md) | How trees are trained on queries, and what their noise costs |
 | [cpu-overload.md](cpu-overload.md) | Why saturated CPUs refused honest banks, and what the round waits for now |
 | [passes-over-bodies.md](passes-over-bodies.md) | What projections, folds and hedged claims cost, and why folds keep their pace |
+| [wake-ups.md](wake-ups.md) | Which threads spend the real round's CPU, and what fewer wake-ups gain |
 | [where-the-time-goes.md](where-the-time-goes.md) | How far each phase of the real round is from its limit, and what stands in the way |
 | [review-of-trees-and-signers.md](review-of-trees-and-signers.md) | What a review of trees, evictions and five arguments found |
 | [release-check.md](release-check.md) | What the testers' cases, an upgrade from 0.4 and the guides showed on release 0.5 |

@@ -71,7 +71,7 @@ A model reviewed the first version (`d4dbf16f`) by reading. Steps 1 to 5 held, s
 | The classes and the round were read under two locks | One lock | None |
 
 Two findings stay open. A round that 0.4 began needs all of its bodies for its first checked fold, and stalls with an alarm if one is lost; adopting its unsigned fold would let any leader pose as 0.4. And a hostile node can make an adder keep
-one sum for each request of the last 3 s, which no budget in bytes limits.
+one sum for each request of the last 3 s, which no budget in bytes limited [until later](bugs/unread-ranges-fill-an-adder.md).
 
 ## Not done
 

@@ -271,6 +271,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A repeated `proofgate submit` hid the refusal of its submission](repeated-submit-hides-refusal.md)
 - [A replaced coordinator stayed suspended for good](replaced-coordinator-stays-suspended.md)
 - [Replaced folds shared the link that had made them late](replaced-folds-share-a-link.md)
+- [One node could fill an adder's memory with ranges](unread-ranges-fill-an-adder.md)
 - [A running bank kept the statistics of a replaced model](replaced-model-keeps-old-statistics.md)
 - [After an upgrade from 0.1, one replacement made every snapshot invalid](replacement-after-upgrade-changed-its-site.md)
 - [Replacements in quick succession lost the history](replacements-lose-the-history.md)
