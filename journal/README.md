@@ -139,6 +139,7 @@ their time; [docs/](../docs) has the current ones.
 | [promise-check-tasks.md](promise-check-tasks.md) | What an independent check with several tasks, overload and faults found |
 | [late-folds.md](late-folds.md) | What a late fold may cause, so that it adds no load |
 | [short-links.md](short-links.md) | How admission, copies and folds keep short links busy |
+| [repeated-work.md](repeated-work.md) | When verdicts, claims and headers are repeated, and whom a late leader may judge |
 | [service-waits.md](service-waits.md) | Which time counts against a bank while the service keeps it waiting |
 | [held-rounds.md](held-rounds.md) | How coordinators keep the rounds that a follower has yet to copy |
 | [what-leaves-a-bank.md](what-leaves-a-bank.md) | How one check decides which tensors a bank sends |

@@ -388,6 +388,16 @@ A fourth model read the later changes, up to `5c79d7aa`.
 | `test_precision.py`, `test_private_tensors.py`, `test_query_data.py` | **Weaker,** since fixes were withdrawn: arrays that a program has rounded itself, a flattened private table and the score of `-inf` are known issues. The widened module has fewer cases |
 | The other files | As strict or stricter |
 
+## The observer's clock
+
+These changes have not been checked by a second reader yet.
+
+| Test | Change |
+|---|---|
+| `silence_that_the_leader_has_caused_*`, `long_outage_of_the_majority_loses_no_body`, `leader_that_takes_no_heartbeat_replaces_no_fold` | They set silences by hand, and relied on corrections that the [observer's clock](repeated-work.md) has replaced. They now deliver heartbeats to that clock, with the same times and assertions. The last also covers a leader that hears only itself or the coordinators |
+| `second_leader_in_a_row_that_answers_late_stays_for_a_minute` | Replaced by two tests of whole sequences of leaders. A changed promise: the probation also follows a resignation for another cause, and lasts while the round's overload does |
+| `replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements` | Its first two leavers now heed the peers' denials, as in production. The harness disabled those, which are all that a leaver has if a change of leader keeps the entry of its removal from it. The exit by that entry alone is still tested in `committee_changes.rs` |
+
 ## Tests of untested checks
 
 Each test failed when its check was removed.

@@ -181,6 +181,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A Keras variable that is neither trained nor a statistic kept its initial value](keras-state-keeps-initial-value.md)
 - [Proofs above S3's limit for one request stopped all archiving](large-proofs-stop-the-archive.md)
 - [`submit` sent the adapter that was loaded last](last-loaded-adapter-is-submitted.md)
+- [A late leader took healthy nodes for silent, and resigned repeatedly](late-leader-blames-healthy-nodes.md)
 - [A late leader took the other nodes for silent](late-leader-blames-the-others.md)
 - [`late` became `absent` once its recorders lost their disks](late-outcome-lost-with-its-recorders.md)
 - [After a lost submission, a bank was told `late` for an update in the model, and sent it again](late-repetition-hides-receipt.md)
@@ -246,6 +247,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Behind a proxy, an early outage can cost a slow bank its round](proxy-repeats-an-upload.md)
 - [A quarter of the banks made the step 6.25 times as long](quarter-of-the-banks-sets-the-step-gain.md)
 - [A query undid a later `configure`](query-undoes-a-later-setting.md)
+- [Saturated CPUs repeated verdicts, claims and headers](queues-repeat-verdicts-claims-and-headers.md)
 - [Raising `class_floor` made every export invalid](raised-class-floor-invalidates-exports.md)
 - [The ranks of one bank ended each other's upload](ranks-preempt-each-others-upload.md)
 - [A rare feature lost its variance if its owner skipped rounds](rare-feature-decays-without-its-owner.md)
@@ -257,6 +259,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Receipt before fold](receipt-before-fold.md)
 - [An unwritable `--receipt` hid the acceptance](receipt-copy-hides-acceptance.md)
 - [A bank with a receipt was told that its submission was refused](receipted-update-reported-as-refused.md)
+- [Disks that had recovered raised `fast_clock`](recovered-disk-is-a-fast-clock.md)
 - [A `revoked_bank` refusal became `late`, or an unknown outcome](refusal-changes-after-rotation.md)
 - [A genuine refusal did not verify after a replacement](refusal-invalid-after-replacement.md)
 - [A refused bank that reached one coordinator waited for an hour](refusal-needs-two-reachable-coordinators.md)

@@ -76,8 +76,6 @@ pub const READ_INTERVAL: Duration = Duration::from_millis(40);
 pub const MAX_BATCH_SUBMISSIONS: usize = 64;
 /// A verifier's poll for proofs returns empty after this long.
 pub const VERIFIER_POLL_TIMEOUT: Duration = Duration::from_secs(10);
-/// A key holder that has not checked a batch of claims within this time has failed.
-pub const CLAIM_CHECK_TIMEOUT: Duration = Duration::from_secs(5);
 /// A round that makes no progress for this long raises an alarm.
 pub const STALL_ALARM_TIMEOUT: Duration = Duration::from_secs(10);
 /// A longer measured round trip counts as this one, so no node can inflate the timeouts further.
@@ -191,7 +189,7 @@ impl Timeouts {
             + Duration::from_secs_f64(received_bytes as f64 / MIN_RELEASE_RATE)
     }
 
-    /// Returns the time that a holder waits for its site's verdict on a body of `body_length` bytes. The
+    /// Returns the least time that a holder waits for its site's verdict on a body of `body_length` bytes. The
     /// leader then leases the submission.
     pub fn compute_verdict_timeout(&self, body_length: usize) -> Duration {
         /// The batch that is running, and the proof's own.
@@ -221,20 +219,18 @@ impl Timeouts {
             .clamp(BATCH_INTERVAL, MAX_VERIFICATION_INTERVAL)
     }
 
-    /// Returns the time after which further key holders are asked for the claims of `byte_count` bytes of
+    /// Returns the least time after which further key holders are asked for the claims of `byte_count` bytes of
     /// bodies. `first_latency` is that of the first holder, which has the most to check and shows the load.
-    /// So does `usual_latency`, that of the earlier batches, also while the first holder has not answered.
     pub fn compute_claim_hedge_delay(
         &self,
         byte_count: usize,
         first_latency: Option<Duration>,
-        usual_latency: Duration,
     ) -> Duration {
         const MARGIN: Duration = Duration::from_millis(20);
         // A hedge repeats the checks, so an idle first holder must not make a busy one seem late.
         let work = Duration::from_secs_f64(byte_count as f64 / MIN_CHECK_RATE);
         let expected = self.round_trip + work + first_latency.unwrap_or(MARGIN);
-        MARGIN + (2 * expected).max((4 * usual_latency).min(NODE_DOWN_TIMEOUT))
+        MARGIN + 2 * expected
     }
 
     /// Returns the time for which the header of a small body waits to share the entry of its batch.

@@ -37,6 +37,7 @@ use self::delays::DelayMeter;
 pub(crate) use self::rounds::CurrentRound;
 use crate::{
     node::{Node, check_not_revoked},
+    recent_event::RecentEvent,
     rpc::{Heartbeat, HeartbeatResponse, IngestLoad},
     view::{MAX_SILENCE_ALLOWANCE, View},
 };
@@ -101,6 +102,8 @@ pub(crate) struct LeaderConnection {
     refresh: Notify,
     round_trip: Mutex<RoundTripFilter>,
     delays: DelayMeter,
+    /// When the coordinators last said that they have no leader either.
+    last_shared_outage: RecentEvent,
     /// Whether the latest view has this coordinator in a slow minority.
     is_slow: watch::Sender<bool>,
     /// Whether its placement leaves this node out for being slow.
@@ -141,6 +144,7 @@ impl LeaderConnection {
             refresh: Notify::new(),
             round_trip: Mutex::default(),
             delays: DelayMeter::default(),
+            last_shared_outage: RecentEvent::default(),
             is_slow: watch::Sender::default(),
             is_left_out: watch::Sender::default(),
         })
@@ -263,6 +267,18 @@ impl LeaderConnection {
             sleep_until(received_at.unwrap_or(start) + NODE_LOST_TIMEOUT + allowance).await;
             if self.get_state().received_at == received_at {
                 return;
+            }
+        }
+    }
+
+    /// Does the same, but waits for as long as no other node has a leader either.
+    pub async fn wait_until_cut_off_alone(&self) {
+        loop {
+            self.wait_until_cut_off().await;
+            let timeout = NODE_LOST_TIMEOUT + self.get_state().view.get_silence_allowance();
+            match (self.last_shared_outage.get_age()).and_then(|age| timeout.checked_sub(age)) {
+                Some(remainder) => sleep(remainder).await,
+                None => return,
             }
         }
     }

@@ -6,6 +6,7 @@ mod batcher;
 mod claim_client;
 mod config;
 mod coordinator;
+mod deadline;
 mod delivery;
 mod evidence;
 mod failpoint;

@@ -19,6 +19,11 @@ pub(crate) fn detect_overload(late_site_count: usize, bank_count: usize) -> bool
     late_site_count > 1 && bank_count >= MIN_BANK_COUNT
 }
 
+/// Returns the time that an overload adds to a hedge's delay.
+pub(crate) fn compute_hedge_delay(is_overloaded: bool) -> Duration {
+    OVERLOAD_HEDGE_DELAY * u32::from(is_overloaded)
+}
+
 /// What the latest view says. It does not expire, since an overloaded leader answers heartbeats late.
 #[derive(Default)]
 pub(crate) struct CoordinatorOverload(AtomicBool);
@@ -39,7 +44,7 @@ impl CoordinatorOverload {
 
     /// Returns the time that an overload adds to a hedge's delay.
     pub fn get_hedge_delay(&self) -> Duration {
-        OVERLOAD_HEDGE_DELAY * u32::from(self.is_present())
+        compute_hedge_delay(self.is_present())
     }
 }
 

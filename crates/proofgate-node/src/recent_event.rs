@@ -14,9 +14,11 @@ impl RecentEvent {
         *self.0.lock() = Some(Instant::now());
     }
 
+    pub fn get_age(&self) -> Option<Duration> {
+        self.0.lock().map(|instant| instant.elapsed())
+    }
+
     pub fn is_within(&self, window: Duration) -> bool {
-        self.0
-            .lock()
-            .is_some_and(|instant| instant.elapsed() < window)
+        self.get_age().is_some_and(|age| age < window)
     }
 }

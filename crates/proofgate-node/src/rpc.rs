@@ -112,6 +112,8 @@ pub struct CommitteeNews {
     pub retentions: Retentions,
     /// The Raft id of the coordinator's disk.
     pub raft_id: Option<u64>,
+    /// Whether no leader has recently answered the coordinator's heartbeats.
+    pub lacks_leader: bool,
 }
 
 /// Asks a coordinator which of these banks and operators have connected with a renewed certificate, each within
@@ -166,6 +168,8 @@ pub struct IngestLoad {
     pub write_rate: u32,
     /// The idle cores of its machine, in thousandths.
     pub idle_millicores: u32,
+    /// The time that its latest verdict of a round in progress has taken, or 0.
+    pub verdict_latency_ms: u32,
 }
 
 /// The space that a coordinator needs for its log and its results. Any node on the same file system leaves it free.

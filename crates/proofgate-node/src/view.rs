@@ -46,7 +46,7 @@ pub struct View {
     pub needs_stand_ins: bool,
     /// The coordinator that built this view.
     pub leader: Option<Principal>,
-    /// The time since this leader took over.
+    /// The time since this leader took over. Like every silence here, it omits the time in which the leader was late.
     pub leader_uptime_ms: u64,
     /// The longest round trip between the leader and a coordinator that is up.
     pub round_trip_ms: u32,
@@ -56,6 +56,8 @@ pub struct View {
     pub queueing_delay_ms: u32,
     /// The time by which a body is usually later between two nodes than on healthy links.
     pub transfer_delay_ms: u32,
+    /// The median of the times that the nodes of the placement wait for a verdict.
+    pub verdict_latency_ms: u32,
     /// The oldest version of the exclusions on any registered node that is up.
     pub exclusions_version: u64,
     /// The alarms of all nodes.

@@ -11,6 +11,7 @@ use std::{
 
 use super::{
     ClusterHealth, RoundAlarm, RoundWait,
+    deadline::list_coordinators,
     lease::{Charge, Lease, LeaseTerms},
     lost_bodies::is_body_missing,
     shared_outage::{MIN_BANK_COUNT, count_banks, find_shared_outage},
@@ -18,7 +19,7 @@ use super::{
 use crate::{
     Principal, SubmissionId,
     state::{AttemptStatus, ExpiredBodies, Holder, Phase, Round},
-    timeouts::{MAX_BACKLOG_PAUSE, NODE_LOST_TIMEOUT},
+    timeouts::MAX_BACKLOG_PAUSE,
 };
 
 /// What happened during one tick.
@@ -40,8 +41,6 @@ pub(super) struct BodyWait {
     time_since_deadline: Duration,
     /// The time since the extended deadline without outages, by which the pauses for an overload are limited.
     working_time: Duration,
-    /// The time for which the holders' silence may still be due to an outage of the leader itself.
-    remaining_recovery_time: Duration,
     /// The incarnation of each node at the previous tick, and whether it was impaired.
     node_states: BTreeMap<Principal, (u64, bool)>,
     /// The nodes that have failed since the deadline; `None` is a late tick. Each is excused once.
@@ -53,14 +52,6 @@ pub(super) struct BodyWait {
 }
 
 impl BodyWait {
-    /// Records that the leader was paused, cut off or elected, and so has missed heartbeats. No further
-    /// body counts as lost until its holders have had the time to reach this leader.
-    pub fn record_leader_outage(&mut self, lacks_majority: bool) {
-        if lacks_majority || self.may_pause() {
-            self.remaining_recovery_time = NODE_LOST_TIMEOUT;
-        }
-    }
-
     /// Returns whether an overload still delays the round.
     pub fn may_pause(&self) -> bool {
         self.working_time < MAX_BACKLOG_PAUSE
@@ -79,7 +70,6 @@ impl BodyWait {
         self.time_since_deadline += elapsed * u32::from(is_closed);
         let is_due = is_closed || round.clock.get_remaining_ms() == 0;
         self.working_time += elapsed * u32::from(is_due && !is_outage);
-        self.remaining_recovery_time = self.remaining_recovery_time.saturating_sub(elapsed);
         let may_pause = self.may_pause();
         // A queued upload is listed, so its bank is heard. Only a queue of connections can hide a bank.
         let is_overloaded = may_pause && (interval.is_overloaded || health.is_ingest_overloaded());
@@ -207,11 +197,16 @@ impl BodyWait {
         let mut previous = std::mem::take(&mut self.bodies);
         let mut lost_banks = Vec::new();
         let stored = LazyCell::new(|| BTreeSet::from_iter(round.ledger.get_stored()));
+        // The clock of a leader that nobody can call runs on, so that it resigns.
+        let caller_count = list_coordinators(round)
+            .filter(|&it| health.is_up(it))
+            .count();
+        let is_reachable = caller_count >= round.committee.get_majority();
         for attempt in round.list_needed_bodies() {
             let (mut lease, lost_holders) = previous.remove(&attempt.id).unwrap_or_default();
-            let is_silence_conclusive =
-                !lost_holders.is_empty() || self.remaining_recovery_time.is_zero();
-            let get_silence = |node| health.get_silence(node) * u32::from(is_silence_conclusive);
+            let is_silence_conclusive = is_reachable || !lost_holders.is_empty();
+            let get_silence =
+                |node| health.get_observed_silence(node) * u32::from(is_silence_conclusive);
             if !is_body_missing(attempt, get_silence, &health.unreadable_holders) {
                 continue;
             }

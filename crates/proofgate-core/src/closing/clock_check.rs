@@ -42,6 +42,8 @@ struct Sample {
     /// The round's time after `started_at`, if it had opened.
     elapsed: Option<Duration>,
     started_at: Duration,
+    /// The longest tick that was allowed at any check since. On slow disks, that changes with the commits.
+    max_tick: Duration,
     tick_totals: TickTotals,
 }
 
@@ -56,6 +58,9 @@ impl ClockCheck {
         timeouts: Timeouts,
         (started_at, now): (Duration, Duration),
     ) -> Option<FastClock> {
+        for sample in self.samples.iter_mut().flatten() {
+            sample.max_tick = sample.max_tick.max(timeouts.max_tick);
+        }
         let find_excess = |sample: &Sample, round: &Round| {
             let start = (sample
                 .elapsed
@@ -65,7 +70,7 @@ impl ClockCheck {
             let measured = now - sample.started_at;
             // Two ticks count time before the sample: the one that was being committed, and the
             // next, which covers that commit.
-            let limit = measured + measured / DRIFT_DIVISOR + 2 * timeouts.max_tick;
+            let limit = measured + measured / DRIFT_DIVISOR + 2 * sample.max_tick;
             (round.get_number() >= sample.round && counted > limit).then(|| {
                 let mut leaders = tick_totals.clone();
                 for (id, total) in &mut leaders {
@@ -87,6 +92,7 @@ impl ClockCheck {
             round: state.certificates.len() as u64 + 1,
             elapsed: state.round.as_ref().map(|round| round.clock.get_elapsed()),
             started_at,
+            max_tick: timeouts.max_tick,
             tick_totals,
         };
         let first = (self.samples.take().map(|[first, _]| first))

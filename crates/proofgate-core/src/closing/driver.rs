@@ -117,14 +117,10 @@ impl RoundDriver {
         event: DriverEvent,
         now: Duration,
     ) -> DriverAction {
-        let is_tick_late = now.saturating_sub(self.last_tick_at) > health.timeouts.max_tick;
         if std::mem::take(&mut self.is_recovering) {
             self.earliest_deadline = now + round.settings.recovery_window;
         }
         self.has_seen_outage |= !has_working_majority(round, health, &event);
-        if self.is_new_term || is_tick_late || self.has_seen_outage {
-            self.bodies.record_leader_outage(self.has_seen_outage);
-        }
         if let (DriverEvent::Flushed(replies), Some(tick)) = (event, self.deadline_tick.take()) {
             let cause = self.deadline.evaluate_flush(round, health, &replies, now);
             let is_held = cause == Some(ExtensionCause::Overload) && self.hold_deadline(round, now);

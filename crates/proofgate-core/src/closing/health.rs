@@ -17,6 +17,8 @@ pub struct ClusterHealth {
     pub nodes: Vec<NodeHealth>,
     /// The silence of a node that is not in `nodes`: the time since the leader took over.
     pub unlisted_silence: Duration,
+    /// The part of it in which the leader was itself late.
+    pub unlisted_excused_time: Duration,
     /// Whether enough ingest roles, at two sites, are up to store a body.
     pub can_store_bodies: bool,
     /// The holders from which direct reads of the round's bodies have failed.
@@ -32,6 +34,8 @@ pub struct NodeHealth {
     pub incarnation: u64,
     /// The time since the heartbeat.
     pub silence: Duration,
+    /// The part of it in which the leader was itself late. That excuses banks, but is no evidence against the node.
+    pub excused_time: Duration,
     /// Whether banks' connections or headers wait for the node.
     pub is_overloaded: bool,
     /// Whether it is a coordinator whose CPU has recently kept banks waiting.
@@ -102,13 +106,16 @@ impl ClusterHealth {
         self.get_silence(node) < NODE_DOWN_TIMEOUT
     }
 
-    /// Returns whether `node` has been silent for [`NODE_DOWN_TIMEOUT`] while the leader has heard others. A leader that
-    /// is starved, or has no lease, takes no heartbeat at all, not even its own.
+    /// Returns the silence of `node` on the [`ObserverClock`](crate::detector::ObserverClock).
+    pub fn get_observed_silence(&self, node: Principal) -> Duration {
+        let listed = self.nodes.iter().find(|health| health.node == node);
+        let excused_time = listed.map_or(self.unlisted_excused_time, |it| it.excused_time);
+        self.get_silence(node).saturating_sub(excused_time)
+    }
+
+    /// Returns whether a timely leader has not heard `node` for [`NODE_DOWN_TIMEOUT`].
     pub fn is_known_down(&self, node: Principal) -> bool {
-        let own_delay = self.nodes.iter().map(|it| it.silence).min();
-        self.get_silence(node)
-            .saturating_sub(own_delay.unwrap_or_default())
-            >= NODE_DOWN_TIMEOUT
+        self.get_observed_silence(node) >= NODE_DOWN_TIMEOUT
     }
 
     pub(super) fn is_lagging(&self, node: Principal) -> bool {
@@ -120,9 +127,9 @@ impl ClusterHealth {
         self.get_silence(node) >= self.timeouts.node_suspect
     }
 
-    /// Returns whether `node` has been silent for [`NODE_LOST_TIMEOUT`].
+    /// Returns whether a timely leader has not heard `node` for [`NODE_LOST_TIMEOUT`].
     pub fn is_lost(&self, node: Principal) -> bool {
-        self.get_silence(node) >= NODE_LOST_TIMEOUT
+        self.get_observed_silence(node) >= NODE_LOST_TIMEOUT
     }
 
     pub(super) fn list_live_nodes(&self) -> impl Iterator<Item = &NodeHealth> {

@@ -61,6 +61,7 @@ pub(super) struct Lease {
     pub sites: Sites,
     /// The live holders when it was granted.
     pub holders: Vec<Principal>,
+    pub granted_at: Duration,
     pub expiry: Duration,
     pub is_solo: bool,
     pub mode: Mode,

@@ -11,6 +11,7 @@ mod batch_budget;
 mod claims;
 mod evidence;
 mod job;
+mod progress;
 mod queue;
 mod verifier_sites;
 
@@ -24,6 +25,7 @@ pub use evidence::{
     DecisionContext, Decisions, Disagreement, Evidence, MAX_STATEMENT_BYTES, VerifiedEvidence,
 };
 pub use job::{Assignment, CrashQuorum};
+pub use progress::{WorkerProgress, is_short_of_cpu};
 use proofgate_proof::{MaskClaim, VerifyError};
 pub use queue::{LeaseQueue, LeaseRequest, Recorded, VerifierId};
 use serde::{Deserialize, Serialize};

@@ -14,8 +14,12 @@ use super::{
     evidence::Sites,
     hash_claims,
     job::{CrashQuorum, Job, Lease, Mode, Vote},
+    progress::LATE_FACTOR,
 };
-use crate::{NodeRegistry, Principal, Signed, SiteId, SubmissionId, timeouts::NODE_LOST_TIMEOUT};
+use crate::{
+    NodeRegistry, Principal, Signed, SiteId, SubmissionId, detector::find_median,
+    timeouts::NODE_LOST_TIMEOUT,
+};
 
 /// For this long after a node has released a lease, or let one expire, only other sites get the
 /// submission. So a faulty site cannot keep it from them.
@@ -42,7 +46,7 @@ pub struct LeaseRequest {
     pub capacity: usize,
     /// The time of the call.
     pub now: Duration,
-    /// The end of the lease.
+    /// The earliest end of the lease. It lasts longer while most sites need longer for theirs.
     pub expiry: Duration,
 }
 
@@ -67,6 +71,8 @@ pub struct LeaseQueue {
     /// Until a verifier restarts, no job is suspect, and a lease need not look at every job.
     has_seen_restart: bool,
     next_sweep: Duration,
+    /// The time that each site has taken for its latest lease, expired or not.
+    latencies: BTreeMap<SiteId, Duration>,
 }
 
 impl LeaseQueue {
@@ -81,6 +87,7 @@ impl LeaseQueue {
             incarnations: HashMap::new(),
             has_seen_restart: false,
             next_sweep: Duration::ZERO,
+            latencies: BTreeMap::new(),
         }
     }
 
@@ -209,6 +216,10 @@ impl LeaseQueue {
         let Some(site) = registry.get_site(node) else {
             return Vec::new();
         };
+        // One site alone must not be able to prolong its leases.
+        let latencies = self.latencies.values().copied();
+        let usual_latency = find_median(latencies) * u32::from(self.latencies.len() > 1);
+        let expiry = expiry.max(now + usual_latency * LATE_FACTOR);
         let (site_count, crash_quorum) = (self.site_count, self.crash_quorum);
         let find_mode = |job: &Job, is_idle| {
             (job.find_mode(site, site_count, is_idle, now))
@@ -232,6 +243,7 @@ impl LeaseQueue {
                     node,
                     sites,
                     holders,
+                    granted_at: now,
                     expiry,
                     is_solo,
                     mode,
@@ -296,6 +308,7 @@ impl LeaseQueue {
     ) -> Recorded {
         let (node, site_count, mut recorded) =
             (statement.signer, self.site_count, Recorded::default());
+        let mut latency = None;
         for (verdict, claims) in statement.statement.verdicts.iter().zip(claims) {
             let has_claims = match verdict.finding {
                 Finding::Valid(digest) => digest == hash_claims(claims),
@@ -316,6 +329,8 @@ impl LeaseQueue {
             if job.votes.iter().any(|vote| vote.get_voter() == node) {
                 continue;
             }
+            let lease = job.leases.iter().find(|lease| lease.node == node);
+            latency = latency.or(lease.map(|it| (sites.0[0], now.saturating_sub(it.granted_at))));
             job.end_lease(node, sites.0[0], now);
             let dissenting = job
                 .votes
@@ -337,6 +352,7 @@ impl LeaseQueue {
                 recorded.agreements.push(agreement);
             }
         }
+        self.latencies.extend(latency);
         recorded
     }
 

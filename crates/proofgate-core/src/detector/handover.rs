@@ -28,31 +28,51 @@ pub fn is_slow_minority(own: Capabilities, members: &[Capabilities]) -> bool {
     own.is_lagging() && healthy.count() >= Committee::compute_majority(members.len())
 }
 
+/// After a resignation, no leader resigns for late answers within this time.
+const PROBATION_DURATION: Duration = MIN_LEADERSHIP_DURATION.saturating_mul(12);
+/// A coordinator whose machine has less idle CPU could not do the work of a leader that lacks CPU.
+const MIN_SUCCESSOR_MILLICORES: u32 = 500;
+
 /// The state of one leader. Times count from its election.
 #[derive(Default)]
 pub struct Handover {
-    /// Whether the previous leader answered late at the end of its term.
-    has_late_predecessor: bool,
+    /// Until then, late answers are no reason to resign: they have outlasted a resignation, so leading is their likely cause.
+    probation_end: Duration,
+    /// The number of certified rounds at its election, and the latest one.
+    certified_counts: Option<[u64; 2]>,
+    /// Whether it lacks CPU, and no other voter has any to spare.
+    lacks_successor: bool,
     /// When it was last not in a slow minority.
     timely_at: Duration,
     /// When the others were last too slow to form a majority without it.
     needed_at: Duration,
-    /// When a majority last called it, or did not answer it.
-    reachable_at: Duration,
+    /// When it last had no quorum, or resigned.
+    quorum_since: Duration,
 }
 
 impl Handover {
-    /// Starts the term after that of a leader whose last view gave it the capabilities `predecessor`.
-    pub fn new(predecessor: Capabilities) -> Self {
+    /// Starts a term. `resignation_age` is the time since the latest resignation of any leader.
+    pub fn new(resignation_age: Option<Duration>) -> Self {
+        let age = resignation_age.unwrap_or(Duration::MAX);
         Self {
-            has_late_predecessor: predecessor.voting == Health::Degraded(Cause::LateAnswers),
+            probation_end: PROBATION_DURATION.saturating_sub(age),
             ..Self::default()
         }
     }
 
+    /// Records the number of certified rounds of all tasks.
+    pub fn record_certified_count(&mut self, count: u64) {
+        self.certified_counts.get_or_insert([count; 2])[1] = count;
+    }
+
+    /// Records whether banks wait for the leader's own CPU, and the most idle CPU that another healthy voter has.
+    pub fn record_cpus(&mut self, has_late_threads: bool, max_idle_millicores: u32) {
+        self.lacks_successor = has_late_threads && max_idle_millicores < MIN_SUCCESSOR_MILLICORES;
+    }
+
     /// Records that the leader has resigned, and is still in office at `now`.
     pub fn restart(&mut self, now: Duration) {
-        (self.timely_at, self.reachable_at) = (now, now);
+        (self.timely_at, self.quorum_since) = (now, now);
     }
 
     /// Returns why the leader with the capabilities `own` should resign at `now`. It is one of `voters`.
@@ -66,10 +86,17 @@ impl Handover {
             !matches!(it.voting, Health::Unknown | Health::Down(Cause::Silent))
         };
         let caller_count = voters.iter().filter(is_caller).count();
-        if !has_quorum || caller_count >= Committee::compute_majority(voters.len()) {
-            self.reachable_at = now;
+        if !has_quorum {
+            self.quorum_since = now;
         }
-        if !is_slow_minority(own, voters) {
+        let is_late = own.voting == Health::Degraded(Cause::LateAnswers);
+        let is_on_probation = is_late && now < self.probation_end;
+        // So one overload causes one resignation, however long its round takes.
+        if is_on_probation && (self.certified_counts).is_none_or(|[first, latest]| first == latest)
+        {
+            self.probation_end = now + PROBATION_DURATION;
+        }
+        if !is_slow_minority(own, voters) || is_on_probation || (is_late && self.lacks_successor) {
             self.timely_at = now;
         }
         // Saturated links and disks delay each coordinator in turn, and make an election last for many seconds.
@@ -82,18 +109,12 @@ impl Handover {
         }
         // By then a further poll has been reported.
         let confirmed_at = self.timely_at + COORDINATOR_POLL_INTERVAL + HEARTBEAT_INTERVAL;
-        // If two leaders in a row answer late, leading is the likely cause, and a third would too.
-        let is_repeated =
-            self.has_late_predecessor && own.voting == Health::Degraded(Cause::LateAnswers);
-        let min_duration = MIN_LEADERSHIP_DURATION * if is_repeated { 12 } else { 1 };
-        if now
-            > confirmed_at
-                .max(min_duration)
-                .max(self.needed_at + MIN_LEADERSHIP_DURATION)
-        {
-            Some(HandoverCause::Slow)
-        } else {
-            (now >= self.reachable_at + NODE_LOST_TIMEOUT).then_some(HandoverCause::Unreachable)
+        if now > confirmed_at.max(self.needed_at + MIN_LEADERSHIP_DURATION) {
+            return Some(HandoverCause::Slow);
         }
+        // The observer's clock has stopped for `NODE_LOST_TIMEOUT` before a majority counts as silent.
+        let is_unreachable = caller_count < Committee::compute_majority(voters.len())
+            && now >= self.quorum_since + NODE_LOST_TIMEOUT;
+        is_unreachable.then_some(HandoverCause::Unreachable)
     }
 }

@@ -4,6 +4,7 @@
 //! fixed effect. And a node is degraded if it is the slow end of paths that are much later than the others.
 
 mod alarms;
+mod clock;
 mod handover;
 mod health;
 mod paths;
@@ -14,8 +15,10 @@ use std::{collections::BTreeMap, time::Duration};
 use self::paths::{Path, find_slow_ends, find_usual_delay};
 pub use self::{
     alarms::DegradedNodes,
+    clock::{ObserverClock, SilenceStart},
     handover::{Handover, HandoverCause, is_slow_minority},
     health::{Capabilities, Cause, Health},
+    paths::find_median,
     placement::Placement,
 };
 use crate::{
@@ -31,7 +34,7 @@ const WIDESPREAD_FACTOR: u32 = 5;
 pub struct Observation<'a> {
     /// The node.
     pub node: Principal,
-    /// The time since its latest heartbeat, which holds the measurements below.
+    /// The time on the [`ObserverClock`] since its latest heartbeat, which holds the measurements below.
     pub silence: Duration,
     /// What it has reported of itself, and what the leader has seen of it.
     pub faults: Vec<Cause>,

@@ -20,7 +20,7 @@ pub(super) struct Path {
 }
 
 /// Returns the lower median, or zero.
-fn find_median(delays: impl Iterator<Item = Duration>) -> Duration {
+pub fn find_median(delays: impl Iterator<Item = Duration>) -> Duration {
     let mut delays = Vec::from_iter(delays);
     delays.sort_unstable();
     (delays.get(delays.len().saturating_sub(1) / 2).copied()).unwrap_or_default()

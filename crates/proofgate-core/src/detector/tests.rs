@@ -267,23 +267,63 @@ fn slow_leader_stays_until_the_others_have_been_timely_for_five_seconds() {
     assert_eq!((0..100).find(resigns), Some(16));
 }
 
+/// Lists the seconds of the resignations within 600 s, if each leader has `cause` while `is_slow` holds.
+fn list_resignations(cause: Cause, round_s: u64, is_slow: impl Fn(u64) -> bool) -> Vec<u64> {
+    let (mut handover, mut elected_s) = (Handover::default(), 0);
+    let resigns = |&now_s: &u64| {
+        let own = Capabilities::from_causes(is_slow(now_s).then_some(cause));
+        let voters = [own, Capabilities::default(), Capabilities::default()];
+        handover.record_certified_count(now_s / round_s);
+        let uptime = Duration::from_secs(now_s - elected_s);
+        let resigns = handover.step((own, &voters), true, uptime).is_some();
+        if resigns {
+            (handover, elected_s) = (Handover::new(Some(Duration::ZERO)), now_s);
+        }
+        resigns
+    };
+    (0..600).filter(resigns).collect()
+}
+
 #[test]
-fn second_leader_in_a_row_that_answers_late_stays_for_a_minute() {
-    use Cause::{LateAnswers, SlowDisk};
-    for (causes, expected_s) in [
-        ([LateAnswers, LateAnswers], 61),
-        ([SlowDisk, LateAnswers], 6),
-        ([LateAnswers, SlowDisk], 6),
-    ] {
-        let [predecessor, own] = causes.map(|it| Capabilities::from_causes([it]));
-        let (mut handover, healthy) = (Handover::new(predecessor), Capabilities::default());
-        let voters = [own, healthy, healthy];
-        let resigns = |&seconds: &u64| {
-            handover
-                .step((own, &voters), true, Duration::from_secs(seconds))
-                .is_some()
+fn overload_of_every_leader_causes_one_resignation_per_round_and_minute() {
+    let list = |round_s| list_resignations(Cause::LateAnswers, round_s, |it| it % 20 < 15);
+    assert_eq!(list(1_000), [6]);
+    assert_eq!(list(300), [6, 354]);
+    assert!(list(10).is_sorted_by(|first, second| first + 60 <= *second));
+}
+
+#[test]
+fn successor_resigns_for_another_cause_or_after_a_timely_minute() {
+    let is_slow = |now_s| now_s < 10 || (100..110).contains(&now_s);
+    assert_eq!(
+        list_resignations(Cause::LateAnswers, 1_000, is_slow),
+        [6, 100]
+    );
+    assert_eq!(
+        list_resignations(Cause::SlowDisk, 1_000, |it| it < 15),
+        [6, 12]
+    );
+}
+
+#[test]
+fn leader_that_lacks_cpu_resigns_only_for_a_successor_that_has_some() {
+    let (own, healthy) = (
+        Capabilities::from_causes([Cause::LateAnswers]),
+        Capabilities::default(),
+    );
+    for (has_late_threads, idle_millicores, expected) in
+        [(true, 100, false), (true, 900, true), (false, 100, true)]
+    {
+        let mut handover = Handover::default();
+        handover.record_cpus(has_late_threads, idle_millicores);
+        let step = |now_s| {
+            handover.step(
+                (own, &[own, healthy, healthy]),
+                true,
+                Duration::from_secs(now_s),
+            )
         };
-        assert_eq!((0..100).find(resigns), Some(expected_s));
+        assert_eq!((0..100).find_map(step).is_some(), expected);
     }
 }
 

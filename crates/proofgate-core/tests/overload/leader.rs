@@ -375,7 +375,7 @@ impl World {
             elected_at: self.now,
             heartbeats: std::mem::take(&mut self.leader.heartbeats),
             driver: RoundDriver::take_over(self.now),
-            handover: Handover::new(view.get_capabilities(node)),
+            handover: Handover::new(handover.map(|_| Duration::ZERO)),
             ..Leader::new(view)
         };
         self.cluster.state.begin_term();

@@ -265,3 +265,46 @@ fn invented_and_repeated_matches_add_nothing_to_a_review() {
     }
     assert_eq!(list_matches(&body, &mut cluster), expected);
 }
+
+#[test]
+fn header_that_several_coordinators_propose_is_logged_once() {
+    let mut cluster = Cluster::start();
+    let (submission, mut headers) = (cluster.prepare_valid(0), ProposedHeaders::default());
+    let create_submit = |has_commitment: bool| Command::Submit {
+        header: submission.header.clone(),
+        commitment: has_commitment.then(|| submission.commitment.clone()),
+    };
+    let filter = |headers: &mut ProposedHeaders<u32>, cluster: &Cluster, commands, handle| {
+        let proposal = headers.filter_proposal(&cluster.state, commands, &handle);
+        let originals = Vec::from_iter(proposal.copies.iter().map(|it| it.1));
+        (proposal.commands.len(), originals)
+    };
+    let (submit, id) = (create_submit(true), get_id(&submission));
+    assert_eq!(
+        filter(&mut headers, &cluster, vec![submit.clone(); 2], 1),
+        (1, vec![1])
+    );
+    assert_eq!(
+        filter(&mut headers, &cluster, vec![submit.clone()], 2),
+        (0, vec![1])
+    );
+    let batch = Command::Batch(SubmissionBatch::default());
+    assert_eq!(
+        filter(&mut headers, &cluster, vec![submit.clone(), batch], 3),
+        (2, vec![])
+    );
+
+    // The first proposal fails, and the next one lacks the commitment.
+    headers.remove_headers(&[id]);
+    assert_eq!(
+        filter(&mut headers, &cluster, vec![create_submit(false)], 4),
+        (1, vec![])
+    );
+    assert_eq!(
+        filter(&mut headers, &cluster, vec![submit.clone()], 5),
+        (1, vec![])
+    );
+    headers.remove_headers(&[id]);
+    cluster.submit(&submission);
+    assert_eq!(filter(&mut headers, &cluster, vec![submit], 6), (0, vec![]));
+}

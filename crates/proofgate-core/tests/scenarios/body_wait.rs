@@ -509,39 +509,60 @@ fn accepted_bodies_without_a_live_holder_raise_an_alarm_and_end_the_round() {
 
 #[test]
 fn silence_that_the_leader_has_caused_raises_an_alarm_only_if_it_lasts() {
-    type Outage = fn(&mut TestLeader);
+    type Outage = fn(&mut TestLeader, &mut Cluster, &mut TestHeartbeats);
     let outages: [Outage; 3] = [
-        |leader| leader.now += Duration::from_secs(5),
-        |leader| leader.driver = RoundDriver::take_over(leader.now),
-        |leader| {
-            let nodes = leader.health.nodes.iter_mut();
-            nodes.for_each(|node| node.silence = NODE_LOST_TIMEOUT);
+        |leader, _, _| leader.now += Duration::from_secs(5),
+        |leader, _, heartbeats| {
+            leader.now += Duration::from_secs(5);
+            leader.driver = RoundDriver::take_over(leader.now);
+            *heartbeats = TestHeartbeats::new(leader);
+        },
+        |leader, cluster, heartbeats| {
+            leader.lacks_quorum = true;
+            run_with_heartbeats((leader, cluster, heartbeats), 5_000, |_| false);
+            leader.lacks_quorum = false;
         },
     ];
     let count_alarms = |leader: &TestLeader| {
         let alarms = leader.alarms.iter();
         (alarms.filter(|alarm| alarm.get_kind() == "bodies_lost")).count()
     };
-    for begin_outage in outages {
+    let is_coordinator = |node: Principal| node.role == Role::Coordinator;
+    for run_outage in outages {
         for has_lost_holders in [false, true] {
             let mut cluster = start_cluster(DEADLINE_MS);
             let mut leader = TestLeader::new(&cluster);
             leader.run_for(&mut cluster, 400);
-            for id in 1..=3 {
-                leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT;
-            }
-            begin_outage(&mut leader);
-            leader.run_for(&mut cluster, 1_500);
+            let mut heartbeats = TestHeartbeats::new(&leader);
+            run_outage(&mut leader, &mut cluster, &mut heartbeats);
+            run_with_heartbeats(
+                (&mut leader, &mut cluster, &mut heartbeats),
+                1_500,
+                is_coordinator,
+            );
             assert_eq!(count_alarms(&leader), 0);
-            for node in &mut leader.health.nodes {
-                if !has_lost_holders || node.node.role == Role::Coordinator {
-                    node.silence = Duration::ZERO;
-                }
-            }
-            leader.run_for(&mut cluster, 3_500);
+            let is_heard = |node| !has_lost_holders || is_coordinator(node);
+            run_with_heartbeats(
+                (&mut leader, &mut cluster, &mut heartbeats),
+                3_500,
+                is_heard,
+            );
             assert_eq!(count_alarms(&leader), usize::from(has_lost_holders));
         }
     }
+}
+
+/// Runs the driver for `duration_ms`, while the heartbeats arrive of each node that `is_heard`.
+fn run_with_heartbeats(
+    (leader, cluster, heartbeats): (&mut TestLeader, &mut Cluster, &mut TestHeartbeats),
+    duration_ms: u64,
+    is_heard: impl Fn(Principal) -> bool,
+) {
+    let end = leader.now + Duration::from_millis(duration_ms);
+    leader.run_until(cluster, |leader, _| {
+        heartbeats.deliver_heartbeats(leader, &is_heard);
+        leader.now >= end
+    });
 }
 
 #[test]

@@ -195,6 +195,30 @@ fn slow_commits_are_no_fast_clock() {
     }
 }
 
+/// Slow commits allow ticks of 4 s. Two of those count time before the first sample.
+#[test]
+fn ticks_of_a_disk_that_has_recovered_are_no_fast_clock() {
+    use std::time::Duration;
+    let mut cluster = crate::closing::start_cluster(60_000);
+    let mut check = proofgate_core::closing::ClockCheck::default();
+    let mut check_at = |cluster: &Cluster, round_trip_ms, now_s| {
+        let timeouts = proofgate_core::timeouts::Timeouts::from_round_trip_ms(round_trip_ms);
+        let now = Duration::from_secs(now_s);
+        check.check_state(&cluster.state, Default::default(), timeouts, (now, now))
+    };
+    assert_eq!(check_at(&cluster, 500, 0), None);
+    for elapsed_ms in [4_000, 4_000, 3_000] {
+        let tick = Tick {
+            round_trip_ms: 500,
+            ..create_tick(elapsed_ms)
+        };
+        apply_tick(&mut cluster, tick);
+    }
+    assert_eq!(check_at(&cluster, 0, 3), None);
+    (0..6).for_each(|_| _ = apply_tick(&mut cluster, create_tick(1_000)));
+    assert!(check_at(&cluster, 0, 6).is_some());
+}
+
 #[test]
 fn pacer_delays_only_rounds_that_are_too_short_without_an_order() {
     use proofgate_core::closing::{MAX_ROUND_BURST, RoundPacer};

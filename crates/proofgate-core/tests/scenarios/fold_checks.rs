@@ -7,7 +7,7 @@ use proofgate_core::{folding::*, state::*, *};
 use crate::{
     closing::start_cluster,
     folding::Scenario,
-    support::{folds::*, *},
+    support::{driver::TestHeartbeats, folds::*, *},
 };
 
 type Alteration<'a> = &'a dyn Fn(&mut FoldPlan);
@@ -137,17 +137,18 @@ fn late_fold_is_overdue_only_if_one_site_delays_it_or_nothing_arrives_for_long()
 
 #[test]
 fn leader_that_takes_no_heartbeat_replaces_no_fold() {
-    let mut scenario = Scenario::start();
-    scenario.start_fold();
-    scenario.leader.now += timeouts::NODE_LOST_TIMEOUT;
-    for node in &mut scenario.leader.health.nodes {
-        node.silence = timeouts::NODE_LOST_TIMEOUT;
+    // Its own heartbeat needs no link, and after the delay the coordinators may be the first to call.
+    for heard_count in [0, 1, 4] {
+        let mut scenario = Scenario::start();
+        scenario.start_fold();
+        let mut heartbeats = TestHeartbeats::new(&scenario.leader);
+        scenario.leader.now += timeouts::NODE_LOST_TIMEOUT;
+        let is_heard = |node: Principal| node.role == Role::Coordinator && node.id <= heard_count;
+        heartbeats.deliver_heartbeats(&mut scenario.leader, is_heard);
+        assert!(scenario.step(None).is_none());
+        heartbeats.deliver_heartbeats(&mut scenario.leader, |_| true);
+        assert!(scenario.step(None).is_none());
     }
-    assert!(scenario.step(None).is_none());
-    for node in &mut scenario.leader.health.nodes {
-        node.silence = std::time::Duration::ZERO;
-    }
-    assert!(scenario.step(None).is_none());
 }
 
 #[test]

@@ -359,3 +359,37 @@ fn holders_are_unreadable_only_after_a_release_by_the_last_resort_and_until_the_
         assert!(list_ids(&queue, 3_000).is_empty());
     }
 }
+
+#[test]
+fn leases_last_longer_only_while_most_sites_are_slow() {
+    for (latencies_ms, expected_ms) in [
+        (&[3_000][..], 1_000),
+        (&[3_000, 100], 1_000),
+        (&[3_000, 2_000], 8_000),
+    ] {
+        let mut queue = create_queue(1);
+        for (node, &latency_ms) in (0..).zip(latencies_ms) {
+            assert_eq!(lease_jobs(&mut queue, node, 0), [0]);
+            let verdicts = Verdicts {
+                announcement: Digest::default(),
+                verdicts: vec![Verdict {
+                    submission: get_submission(0),
+                    source: get_ingest(node),
+                    finding: Finding::Refused(Refusal::from_malformed("proof")),
+                }],
+            };
+            let (signed, now) = (
+                sign_as(get_verifier(node), verdicts),
+                Duration::from_millis(latency_ms),
+            );
+            queue.record(&signed.into(), &[Vec::new()], &REGISTRY, now);
+        }
+        queue.remove(get_submission(0));
+        queue.push(get_submission(1));
+        assert_eq!(lease_jobs(&mut queue, 0, 10_000), [1]);
+        let is_expired = |&age_ms: &u64| {
+            !(queue.list_expired_leases(Duration::from_millis(10_000 + age_ms))).is_empty()
+        };
+        assert_eq!((0..20_000).find(is_expired), Some(expected_ms));
+    }
+}

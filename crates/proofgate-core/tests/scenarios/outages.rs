@@ -105,12 +105,14 @@ fn whole_body_window_follows_any_outage() {
 #[test]
 fn long_outage_of_the_majority_loses_no_body() {
     let (mut cluster, mut leader) = start_round();
+    let (mut heartbeats, own) = (TestHeartbeats::new(&leader), leader.health.nodes[0].node);
     leader.run_until(&mut cluster, |leader, _| {
         let now_ms = leader.now.as_millis() as u64;
-        set_majority_down(leader, (21_000..OUTAGE_MS).contains(&now_ms));
-        if (OUTAGE_MS..OUTAGE_MS + 1_500).contains(&now_ms) {
-            (1..=3).for_each(|id| leader.get_node(get_ingest(id)).silence = NODE_LOST_TIMEOUT);
-        }
+        leader.lacks_quorum = (21_000..OUTAGE_MS).contains(&now_ms);
+        heartbeats.deliver_heartbeats(leader, |node| {
+            let end_ms = OUTAGE_MS + 1_500 * u64::from(node.role == Role::Ingest);
+            node == own || !(21_000..end_ms).contains(&now_ms)
+        });
         now_ms > OUTAGE_MS + 60_000
     });
     let round = cluster.get_round();

@@ -1,8 +1,16 @@
 //! Runs the leader's real [`RoundDriver`] against a test cluster, in simulated time.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
-use proofgate_core::{closing::*, timeouts::Timeouts, *};
+use proofgate_core::{
+    closing::*,
+    detector::{ObserverClock, SilenceStart},
+    timeouts::Timeouts,
+    *,
+};
 
 use super::{cluster::Cluster, get_ingest};
 
@@ -12,6 +20,7 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         node,
         incarnation: 0,
         silence: Duration::ZERO,
+        excused_time: Duration::ZERO,
         is_overloaded: false,
         has_late_threads: false,
         capabilities: detector::Capabilities::default(),
@@ -27,6 +36,7 @@ pub fn create_health(nodes: impl IntoIterator<Item = Principal>) -> ClusterHealt
         timeouts: Timeouts::from_round_trip_ms(0),
         nodes: nodes.into_iter().map(create_node).collect(),
         unlisted_silence: Duration::MAX,
+        unlisted_excused_time: Duration::ZERO,
         can_store_bodies: true,
         unreadable_holders: Default::default(),
     }
@@ -125,5 +135,46 @@ impl TestLeader {
         let replies = targets.into_iter().map(flush).collect();
         self.now += duration;
         DriverEvent::Flushed(replies)
+    }
+}
+
+/// Takes heartbeats for a [`TestLeader`], and counts the silences on a real [`ObserverClock`].
+pub struct TestHeartbeats {
+    clock: ObserverClock,
+    origin: Instant,
+    starts: BTreeMap<Principal, SilenceStart>,
+}
+
+impl TestHeartbeats {
+    /// Starts as if every node had just sent a heartbeat to `leader`.
+    pub fn new(leader: &TestLeader) -> Self {
+        let origin = Instant::now();
+        let clock = ObserverClock::new(origin + leader.now);
+        let start = clock.start_silence(Duration::ZERO);
+        let starts = leader.health.nodes.iter().map(|it| (it.node, start));
+        Self {
+            clock,
+            origin,
+            starts: starts.collect(),
+        }
+    }
+
+    /// Records a heartbeat of each node that `is_heard` at the time of `leader`, and updates its health.
+    pub fn deliver_heartbeats(
+        &mut self,
+        leader: &mut TestLeader,
+        is_heard: impl Fn(Principal) -> bool,
+    ) {
+        let voters = (self.starts.iter()).filter(|it| it.0.role == Role::Coordinator);
+        let voters = Vec::from_iter(voters.map(|it| Some(*it.1)));
+        (self.clock).advance(&voters, !leader.lacks_quorum, self.origin + leader.now);
+        for (&node, start) in &mut self.starts {
+            let health = leader.get_node(node);
+            if is_heard(node) {
+                *start = self.clock.start_silence(Duration::ZERO);
+            }
+            health.silence = self.clock.get_age(*start);
+            health.excused_time = health.silence - self.clock.get_silence(*start);
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::{convert::Infallible, sync::Arc};
 use proofgate_core::{
     decision::hash_claims,
     state::{ClusterState, MatchedClaims, Round},
-    timeouts::CLAIM_CHECK_TIMEOUT,
+    timeouts::CALL_TIMEOUT,
 };
 use tokio::{sync::watch, time::sleep};
 
@@ -48,7 +48,7 @@ pub(super) async fn review_claims(
             },
             () = applied.wait_for(has_ended) => {}
         }
-        sleep(CLAIM_CHECK_TIMEOUT).await;
+        sleep(CALL_TIMEOUT).await;
     }
 }
 

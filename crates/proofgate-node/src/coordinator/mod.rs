@@ -163,7 +163,10 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
 
     let router = Router::new()
         .route_tasks(&shared.routers)
-        .route(&replica, rejoin::handle_committee_changes)
+        .route(
+            &Arc::new((replica.clone(), leader_connection.clone())),
+            rejoin::handle_committee_changes,
+        )
         .route(&replica, task_supervisor::list_tasks)
         .route(&leader_connection, LeaderConnection::list_renewed_clients);
     let router = default_task.add_shared_routes(shared.running.add_routes(router));

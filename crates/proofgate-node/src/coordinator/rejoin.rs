@@ -37,12 +37,16 @@ pub(super) struct Rejoiner {
 }
 
 pub(super) async fn handle_committee_changes(
-    replica: Arc<Replica>,
+    components: Arc<(Arc<Replica>, Arc<LeaderConnection>)>,
     _: Peer,
     GetCommitteeChanges(version): GetCommitteeChanges,
 ) -> Result<CommitteeNews, Status> {
+    let (replica, leader_connection) = &*components;
+    let received_at = leader_connection.get_state().received_at;
     let (raft_id, state) = (replica.get_raft_id(), replica.applied.read());
     Ok(CommitteeNews {
+        lacks_leader: received_at
+            .is_none_or(|it| it.elapsed() >= proofgate_core::timeouts::NODE_DOWN_TIMEOUT),
         changes: state.committees.get_changes_after(version).to_vec(),
         revoked: state.list_revoked_coordinators().collect(),
         retentions: state

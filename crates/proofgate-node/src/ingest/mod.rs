@@ -245,6 +245,7 @@ impl Ingest {
                 || self.upload_queue.has_backlog()
                 || self.store.is_memory_exhausted(),
             has_late_threads: false,
+            verdict_latency_ms: self.proofs.get_latency().as_millis() as u32,
             copy_delays,
             write_rate: self.store.get_write_rate(),
             idle_millicores: self.idle_meter.lock().measure_millicores(),

@@ -1,6 +1,6 @@
 //! Hands the proofs of newly stored bodies to the verifiers of this node's site, which poll for them.
 //!
-//! Nothing here is repeated. A body without a verdict in time is logged as stored, and the leader leases it.
+//! Nothing here is repeated. A body whose verdict is overdue is logged as stored, and the leader leases it.
 
 use std::{
     collections::{HashMap, HashSet, VecDeque},
@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use proofgate_core::{
     BankSigned, Header, LatestRounds, RoundId, Signed, SubmissionId,
-    decision::Verdicts,
+    decision::{Verdicts, WorkerProgress},
     state::BodyReport,
     timeouts::{VERIFIER_POLL_TIMEOUT, count_batch_submissions},
 };
@@ -25,11 +25,15 @@ use tokio::{
 
 use super::{Ingest, SignedReports, reads::read_proof};
 use crate::{
+    deadline::wait_until_overdue,
     evidence::to_rejection,
     failpoint,
+    leader_connection::LeaderConnection,
     node::run_computation,
+    overload::compute_hedge_delay,
     rpc::{OfferedProofs, ProofVerdicts, TakeProofs},
     stage::trace_stage,
+    view::View,
 };
 
 /// The verdict of this node's site on one body.
@@ -47,8 +51,6 @@ struct Request {
     header: Arc<BankSigned<Header>>,
     /// Whether another node has sent the body.
     is_copy: bool,
-    /// After this, a verdict would come too late, and would only add to the backlog.
-    latest_start: Instant,
     added_at: Instant,
     responder: oneshot::Sender<SiteVerdict>,
 }
@@ -74,22 +76,38 @@ struct RoundQueue {
     requested: HashSet<SubmissionId>,
     waiting: VecDeque<(SubmissionId, Request)>,
     taken: HashMap<SubmissionId, Request>,
+    /// That of the site's verifiers together.
+    progress: WorkerProgress,
+}
+
+impl RoundQueue {
+    /// Returns when the verdict on a request of `added_at` is overdue, and the least timeout of any.
+    fn compute_deadline(&self, added_at: Instant, view: &View) -> (Instant, Duration) {
+        let timeout = (view.get_timeouts()).compute_verdict_timeout(self.bodies.get_body_length());
+        let usual_latency = Duration::from_millis(view.verdict_latency_ms.into());
+        // The view's latency is then late too, and a lease is work for the leader.
+        let timeout = timeout + compute_hedge_delay(view.is_overloaded);
+        let deadline =
+            (self.progress).compute_deadline(added_at.into_std(), timeout, usual_latency);
+        (deadline.into(), timeout)
+    }
 }
 
 impl ProofQueue {
-    /// Queues `request`, unless no verifier is polling or has been at work within `limit`.
-    fn add_request(&self, bodies: &Arc<RoundBodies>, request: Request, limit: Duration) {
+    /// Queues `request`, unless no verifier is polling and the latest proofs that one took are overdue.
+    fn add_request(&self, bodies: &Arc<RoundBodies>, request: Request, view: &View) {
         let (id, mut state) = (request.header.statement.compute_id(), self.state.lock());
-        let has_verifier = Arc::strong_count(&self.poll_token) > 1
-            || state.taken_at.is_some_and(|time| time.elapsed() < limit);
+        let (is_polled, taken_at) = (Arc::strong_count(&self.poll_token) > 1, state.taken_at);
         let create_queue = || RoundQueue {
             bodies: bodies.clone(),
             requested: HashSet::new(),
             waiting: VecDeque::new(),
             taken: HashMap::new(),
+            progress: WorkerProgress::default(),
         };
         if let Some(queue) = state.rounds.get_or_create(bodies.get_id(), create_queue)
-            && has_verifier
+            && (is_polled
+                || taken_at.is_some_and(|it| request.added_at < queue.compute_deadline(it, view).0))
             && queue.requested.insert(id)
         {
             queue.waiting.push_back((id, request));
@@ -97,26 +115,28 @@ impl ProofQueue {
         }
     }
 
-    async fn take_requests(&self) -> TakenBodies {
+    async fn take_requests(&self, leader_connection: &LeaderConnection) -> TakenBodies {
         loop {
-            if let Some(taken) = self.try_take_requests() {
+            if let Some(taken) = self.try_take_requests(&leader_connection.get_state().view) {
                 return taken;
             }
             self.request_added.notified().await;
         }
     }
 
-    /// Takes one batch, of the round whose first request expires soonest. So no task's burst starves another.
-    fn try_take_requests(&self) -> Option<TakenBodies> {
+    /// Takes one batch, of the round with the oldest request. So no task's burst starves another.
+    fn try_take_requests(&self, view: &View) -> Option<TakenBodies> {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
-        let get_expiry = |queue: &RoundQueue| Some(queue.waiting.front()?.1.latest_start);
+        let get_start = |queue: &RoundQueue| Some(queue.waiting.front()?.1.added_at);
         let queues = state.rounds.list_values_mut();
-        let queue = (queues.filter(|it| !it.waiting.is_empty())).min_by_key(|it| get_expiry(it))?;
+        let queue = (queues.filter(|it| !it.waiting.is_empty())).min_by_key(|it| get_start(it))?;
         let (bodies, mut headers) = (queue.bodies.clone(), Vec::new());
         while headers.len() < count_batch_submissions(bodies.get_body_length())
             && let Some((id, request)) = queue.waiting.pop_front()
         {
-            if now < request.latest_start && !request.responder.is_closed() {
+            // The verdict on a request that is nearly overdue would come too late, and only add to the backlog.
+            let (deadline, timeout) = queue.compute_deadline(request.added_at, view);
+            if now + timeout / 2 < deadline && !request.responder.is_closed() {
                 headers.push(request.header.clone());
                 queue.taken.insert(id, request);
                 state.taken_at = Some(now);
@@ -138,6 +158,16 @@ impl ProofQueue {
         (state.rounds.list_values().filter_map(find_oldest).max()).unwrap_or_default()
     }
 
+    /// Returns the time that the latest verdict of a round in progress has taken.
+    pub fn get_latency(&self) -> Duration {
+        let state = self.state.lock();
+        let latencies = state
+            .rounds
+            .list_values()
+            .map(|it| it.progress.get_latency());
+        latencies.max().unwrap_or_default()
+    }
+
     /// Ends the requests of the rounds up to `last_ended`, and releases their bodies.
     pub fn forget_ended(&self, last_ended: RoundId) {
         self.state.lock().rounds.remove_ended(last_ended);
@@ -145,27 +175,31 @@ impl ProofQueue {
 }
 
 impl Ingest {
-    /// Returns the verdict of this node's site on the stored body of `header`, if it comes in time.
+    /// Returns the verdict of this node's site on the stored body of `header`, unless it is overdue.
     pub(super) async fn request_verdict(
         &self,
         bodies: &Arc<RoundBodies>,
         header: Arc<BankSigned<Header>>,
         is_copy: bool,
     ) -> Option<SiteVerdict> {
-        let timeouts = self.leader_connection.get_state().view.get_timeouts();
-        // A lease is work for the leader.
-        let limit = timeouts.compute_verdict_timeout(bodies.get_body_length())
-            + self.node.overload.get_hedge_delay();
-        let (responder, response) = oneshot::channel();
+        let ((responder, response), added_at) = (oneshot::channel(), Instant::now());
         let request = Request {
             header,
             is_copy,
-            latest_start: Instant::now() + limit / 2,
-            added_at: Instant::now(),
+            added_at,
             responder,
         };
-        self.proofs.add_request(bodies, request, limit);
-        timeout(limit, response).await.ok()?.ok()
+        (self.proofs).add_request(bodies, request, &self.leader_connection.get_state().view);
+        let get_deadline = || {
+            let (received, state) = (self.leader_connection.get_state(), self.proofs.state.lock());
+            let mut queues = state.rounds.list_values();
+            let queue = queues.find(|queue| queue.bodies.get_id() == bodies.get_id());
+            (queue.map_or(added_at, |it| {
+                it.compute_deadline(added_at, &received.view).0
+            }))
+            .into_std()
+        };
+        wait_until_overdue(get_deadline, response).await?.ok()
     }
 
     fn record_verdicts(&self, peer: &Peer, result: ProofVerdicts) -> Result<(), Status> {
@@ -197,6 +231,9 @@ impl Ingest {
         let requests = (ids.zip(claims))
             .filter_map(|(id, claims)| Some((id, queue.taken.remove(&id)?, claims)));
         let requests: Vec<_> = requests.collect();
+        if let Some(added_at) = requests.iter().map(|it| it.1.added_at).min() {
+            (queue.progress).record_completion(added_at.into_std(), Instant::now().into_std());
+        }
         drop(queues);
         drop(state);
         let copies = requests.iter().filter(|(_, request, _)| request.is_copy);
@@ -227,7 +264,11 @@ pub(super) async fn handle_take(
     if let Some(result) = previous {
         ingest.record_verdicts(&peer, result)?;
     }
-    let taken = timeout(VERIFIER_POLL_TIMEOUT, ingest.proofs.take_requests()).await;
+    let taken = timeout(
+        VERIFIER_POLL_TIMEOUT,
+        ingest.proofs.take_requests(&ingest.leader_connection),
+    )
+    .await;
     let Ok((bodies, headers)) = taken else {
         return Ok(None);
     };

@@ -85,7 +85,7 @@ pub(super) async fn handle_upload(
     tokio::select! {
         biased;
         // A node that is cut off cannot log a body, so it sends the sender to another node.
-        () = ingest.leader_connection.wait_until_cut_off() => Err(to_retry("this node does not reach the leader")),
+        () = ingest.leader_connection.wait_until_cut_off_alone() => Err(to_retry("this node does not reach the leader")),
         result = receive => {
             if result.is_ok() && !open.upload.is_query {
                 ingest.transfers.last_success.record_occurrence();

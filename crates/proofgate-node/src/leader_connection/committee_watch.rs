@@ -80,7 +80,7 @@ impl LeaderConnection {
         });
         let mut responses: FuturesUnordered<_> = calls.collect();
         let mut witnesses = Witnesses::new();
-        let mut answers = BTreeMap::new();
+        let (mut answers, mut leaderless) = (BTreeMap::new(), BTreeSet::new());
         while let Some((witness, response)) = responses.next().await {
             let Ok(news) = response else { continue };
             (self.raft_ids.lock()).extend(news.raft_id.map(|raft_id| (witness, raft_id)));
@@ -89,6 +89,11 @@ impl LeaderConnection {
             }
             if committee.find_member(witness).is_none() {
                 continue;
+            }
+            // The others are too few for a majority, so no leader works.
+            leaderless.extend(news.lacks_leader.then_some(witness));
+            if news.lacks_leader && leaderless.len() >= committee.get_subset_size() {
+                self.last_shared_outage.record_occurrence();
             }
             // The view may list a coordinator under several addresses.
             answers.insert(witness, news.retentions);

@@ -129,6 +129,7 @@ impl Replica {
 
     /// Asks the other voters to elect another leader, and returns once they would follow this one again.
     pub async fn resign(&self) {
+        self.last_resignation.record_occurrence();
         let (own_id, membership) = (self.get_raft_id(), self.get_membership());
         let request = &TransferLeaderRequest::new(self.get_vote(), own_id, None);
         let duration = (self.network.timer).inspect_timer(ElectionTimer::get_resignation_duration);
@@ -148,7 +149,13 @@ impl Replica {
     pub(super) fn accept_resignation(&self, leader: CoordinatorId, vote: &Vote) {
         if *vote == self.get_vote() {
             (self.network.timer).update_timer(|timer, now| timer.record_resignation(leader, now));
+            self.last_resignation.record_occurrence();
         }
+    }
+
+    /// Returns the time since this coordinator or one of its leaders last resigned.
+    pub fn get_resignation_age(&self) -> Option<Duration> {
+        self.last_resignation.get_age()
     }
 
     /// Follows `leader` again if it has resigned, and the connected voters cannot elect another.

@@ -2,15 +2,18 @@
 
 use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use proofgate_core::{
-    Body,
+    Body, SubmissionId,
     decision::SubmissionBatch,
     encoding::count_bytes,
-    state::{Command, Phase},
+    state::{Command, Phase, ProposedHeaders},
     timeouts::{BATCH_INTERVAL, compute_entry_interval},
 };
+use proofgate_transport::Status;
+use tokio::sync::watch;
 
-use super::forwarder::Forwarder;
+use super::{AppliedState, forwarder::Forwarder};
 use crate::{
     batcher::{Batcher, PIPELINE_DEPTH},
     failpoint,
@@ -21,8 +24,56 @@ const MAX_ENTRY_PROPOSALS: usize = 64;
 /// Only an entry with a single command is longer.
 pub(super) const MAX_ENTRY_BYTES: usize = 2 << 20;
 
-/// Gives the log index of a proposal, if this coordinator leads.
-pub(super) type EntryQueue = Batcher<Vec<Command>, u64>;
+/// Gets the log index of a proposal, and closes without one if that fails.
+type ProposalHandle = watch::Receiver<Option<u64>>;
+
+pub(super) struct EntryQueue {
+    applied: Arc<AppliedState>,
+    entries: Batcher<Vec<Command>, u64>,
+    headers: Mutex<ProposedHeaders<ProposalHandle>>,
+}
+
+/// The headers of one proposal. They are removed on drop.
+struct AddedHeaders<'a>(&'a EntryQueue, Vec<SubmissionId>);
+
+impl Drop for AddedHeaders<'_> {
+    fn drop(&mut self) {
+        self.0.headers.lock().remove_headers(&self.1);
+    }
+}
+
+impl EntryQueue {
+    /// Logs `commands` if this coordinator leads, and returns an index up to which the log holds them all.
+    /// A header that another proposal has is not logged again.
+    pub async fn submit(&self, mut commands: Vec<Command>) -> Result<u64, Status> {
+        if !(commands.iter()).any(|it| matches!(it, Command::Submit { .. })) {
+            return self.entries.submit(commands).await;
+        }
+        let mut log_index = 0;
+        while !commands.is_empty() {
+            let (sender, handle) = watch::channel(None);
+            let proposal = {
+                let state = self.applied.read();
+                (self.headers.lock()).filter_proposal(&state, commands, &handle)
+            };
+            let added = AddedHeaders(self, proposal.added);
+            log_index = log_index.max(self.applied.get_index());
+            if !proposal.commands.is_empty() {
+                log_index = log_index.max(self.entries.submit(proposal.commands).await?);
+                sender.send_replace(Some(log_index));
+            }
+            drop(added);
+            commands = Vec::new();
+            for (copy, mut original) in proposal.copies {
+                match original.wait_for(Option::is_some).await {
+                    Ok(index) => log_index = log_index.max(index.unwrap_or(0)),
+                    Err(_) => commands.push(copy),
+                }
+            }
+        }
+        Ok(log_index)
+    }
+}
 
 /// Starts the queue. Every decision passes through it, and it defers the acceptances among them until their fold.
 pub(super) fn start_entry_queue(
@@ -30,6 +81,7 @@ pub(super) fn start_entry_queue(
     overload: Arc<CoordinatorOverload>,
 ) -> EntryQueue {
     let (deferring, applied) = (forwarder.applied.clone(), forwarder.applied.clone());
+    let own_applied = applied.clone();
     let defer_acceptances = move |mut command| {
         let mut verify = None;
         if matches!(command, Command::Batch(_) | Command::Round(..))
@@ -65,7 +117,11 @@ pub(super) fn start_entry_queue(
             Ok(log_index)
         }
     };
-    Batcher::start((MAX_ENTRY_PROPOSALS, PIPELINE_DEPTH), get_interval, commit)
+    EntryQueue {
+        applied: own_applied,
+        entries: Batcher::start((MAX_ENTRY_PROPOSALS, PIPELINE_DEPTH), get_interval, commit),
+        headers: Mutex::default(),
+    }
 }
 
 /// Returns the commands of each entry, in order.

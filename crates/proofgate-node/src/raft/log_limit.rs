@@ -15,8 +15,6 @@ use super::{RaftTypes, Replica, message_check::MessageError, types::Entry};
 const COMPACTION_BYTES: RangeInclusive<usize> = 128 << 20..=384 << 20;
 /// Three times what the entries of one submission take beside its commitment, with 28 ingest nodes and a site lost.
 const SUBMISSION_BYTES: usize = 24 << 10;
-/// A bank hedges its header, so a majority of overloaded coordinators each log its commitment.
-const COMMITMENT_COPY_COUNT: usize = 3;
 /// A longer log takes no entry until it is compacted. An honest leader's uncommitted entries are far shorter.
 const MAX_LOG_BYTES: usize = 512 << 20;
 const COMPACTION_INTERVAL: Duration = Duration::from_millis(200);
@@ -44,8 +42,7 @@ fn compute_compaction_bytes(state: &ClusterState) -> usize {
     let rounds = state.list_tasks().filter_map(|task| task.round.as_ref());
     let byte_counts = rounds.map(|round| {
         let commitment_bytes = round.to_context().parameters.get_commitment_len();
-        round.get_bank_count() as usize
-            * (COMMITMENT_COPY_COUNT * commitment_bytes + SUBMISSION_BYTES)
+        round.get_bank_count() as usize * (commitment_bytes + SUBMISSION_BYTES)
     });
     (byte_counts.sum::<usize>()).clamp(*COMPACTION_BYTES.start(), *COMPACTION_BYTES.end())
 }

@@ -31,6 +31,7 @@ use crate::{
     evidence::to_rejection,
     node::{Node, to_retry},
     peer_limiter::PeerLimiter,
+    recent_event::RecentEvent,
     rpc::{GetReadIndex, Propose},
 };
 
@@ -51,6 +52,7 @@ pub(crate) struct Replica {
     pub proposed_bytes: PeerLimiter,
     pub batch_budget: parking_lot::Mutex<BatchBudget>,
     pub(super) network: Network,
+    pub(super) last_resignation: RecentEvent,
     entries: Arc<EntryQueue>,
     proposals: Batcher<Vec<Command>, u64>,
     reads: Arc<Batcher<(), u64>>,
@@ -180,6 +182,7 @@ impl Replica {
             proposed_bytes: PeerLimiter::new(MAX_ENTRY_BYTES),
             batch_budget: parking_lot::Mutex::default(),
             network,
+            last_resignation: RecentEvent::default(),
             entries,
             proposals,
             reads,

@@ -8,7 +8,7 @@ use proofgate_core::{
     decision::{ClaimRequest, Finding, SubmissionBatch},
     state::{BodyReport, BodyReports, Command},
 };
-use proofgate_node::rpc::{CheckMaskClaims, ProposeBatches, TakeProofs};
+use proofgate_node::rpc::{CheckMaskClaims, Propose, ProposeBatches, TakeProofs};
 use proofgate_proof::dishonest::prove_with_wrong_mask;
 use proofgate_transport::Code;
 
@@ -256,4 +256,42 @@ async fn failed_audit_names_the_signer_of_a_false_mask_match() {
     }
     cluster.release_clock();
     wait_for_accusation(&cluster, "false_mask_match", &[found.unwrap()]).await;
+}
+
+/// The followers propose it at once, as after a bank's hedges, and again once it is logged.
+#[tokio::test]
+async fn header_that_every_follower_proposes_is_in_the_log_once() {
+    let cluster = Cluster::start(Setup::default()).await;
+    let round = cluster.open_round().await;
+    let (submission, nodes) = (
+        round.prove_update(1, 0).submission,
+        cluster.list_leader_first().await,
+    );
+    let request = Propose(vec![Command::Submit {
+        header: submission.header.clone(),
+        commitment: Some(submission.commitment.clone()),
+    }]);
+    let propose = async |&follower: &Principal| {
+        let client = cluster.open_node_client(follower);
+        wait_for("the leader's answer", async || {
+            let leader = cluster.get_endpoint(cluster.wait_for_leader().await);
+            client
+                .call(&leader, request.clone(), CALL_TIMEOUT)
+                .await
+                .ok()
+        })
+        .await
+    };
+    for _ in 0..2 {
+        futures::future::join_all(nodes[1..].iter().map(propose)).await;
+    }
+    cluster.wait_until_caught_up(nodes[0]).await;
+    let log = std::fs::read(cluster.get_data_path(nodes[0]).join("raft/log")).unwrap();
+    let signature = submission.header.signature.to_bytes();
+    assert_eq!(
+        log.windows(signature.len())
+            .filter(|it| **it == signature)
+            .count(),
+        1
+    );
 }

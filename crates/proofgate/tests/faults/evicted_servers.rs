@@ -67,6 +67,7 @@ fn create_false_leader(senders: &Calls<Principal>, coordinators: Vec<Endpoint>) 
     };
     let answer_poll = |_: Calls<Principal>, _, _: GetCommitteeChanges| {
         ready(Ok(CommitteeNews {
+            lacks_leader: false,
             raft_id: None,
             changes: Vec::new(),
             revoked: Vec::new(),

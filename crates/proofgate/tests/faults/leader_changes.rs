@@ -266,3 +266,40 @@ async fn restarted_leader_keeps_its_term_without_a_majority() {
     cluster.nodes.restart_node(coordinators[0]).unwrap();
     assert_eq!(wait_for("the term", get_term).await, expected_term);
 }
+
+/// No other node could log the body either, so a move would only repeat its bytes.
+#[tokio::test]
+async fn upload_stays_at_its_node_while_no_node_has_a_leader() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let round = cluster.open_round().await;
+    let (proven, nodes) = (round.prove_update(1, 0), cluster.list_leader_first().await);
+    let holder = nodes[3];
+    round.send_header(&proven).await;
+    cluster.arm_failpoint(holder, "body_received", "fail");
+    let targets = [cluster.get_endpoint(holder)];
+    let upload = async {
+        // The node may refuse an upload until the placement lists it.
+        while !round.upload_body(&proven, &targets).await {
+            assert!(
+                !cluster.has_fired(holder, "body_received"),
+                "the node has ended the upload"
+            );
+        }
+    };
+    let run_outage = async {
+        cluster.wait_for_failpoint(holder, "body_received").await;
+        nodes[..2]
+            .iter()
+            .for_each(|&it| cluster.nodes.pause_node(it));
+        let has_alarm = |status: &proofgate_proto::status::ClusterStatus| {
+            status.alarms.iter().any(|alarm| alarm.kind == "no_leader")
+        };
+        cluster
+            .wait_for_status(holder, "the alarm", has_alarm)
+            .await;
+    };
+    tokio::select! {
+        () = upload => panic!("the body is stored although its failpoint is armed"),
+        () = run_outage => {}
+    }
+}

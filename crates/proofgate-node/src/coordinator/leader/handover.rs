@@ -14,7 +14,7 @@ impl Leader {
     /// It builds the view itself, because a leader with a backlog loses its lease and answers no heartbeat.
     pub(super) async fn hand_over_when_slow(self: Arc<Self>) -> Infallible {
         let (node, replica) = (&self.coordinator.node, &self.coordinator.replica);
-        let mut handover = Handover::new(self.pool.lock().predecessor);
+        let mut handover = Handover::new(replica.get_resignation_age());
         let mut degraded = DegradedNodes::default();
         let (origin, mut ejected) = (Instant::now(), BTreeSet::new());
         loop {
@@ -35,6 +35,14 @@ impl Leader {
             let voters = replica.list_voters().into_values();
             let voters = Vec::from_iter(voters.map(|id| view.get_capabilities(id.into())));
             let own = view.get_capabilities(node.principal);
+            handover.record_certified_count(view.tasks.values().map(|it| it.certified_count).sum());
+            let successors = (view.ingest.iter()).filter(|it| {
+                it.capabilities.voting.is_healthy() && it.endpoint.principal != node.principal
+            });
+            handover.record_cpus(
+                self.coordinator.headers.probes.was_overloaded(),
+                successors.map(|it| it.idle_millicores).max().unwrap_or(0),
+            );
             if let Some(cause) = handover.step((own, &voters), replica.has_quorum(), now) {
                 tracing::warn!("resigning: {cause}");
                 replica.resign().await;

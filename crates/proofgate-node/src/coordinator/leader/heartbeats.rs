@@ -47,8 +47,7 @@ pub(super) async fn handle_heartbeat(
     }
     let known_version = heartbeat.exclusions_version;
     leader
-        .pool
-        .lock()
+        .lock_pool()
         .record_heartbeat(peer.principal, heartbeat);
     let mut view = leader.build_view();
     leader.pool.lock().expect_heartbeat(peer.principal, &view);
@@ -110,8 +109,7 @@ fn answer_unregistered(leader: &Leader, peer: Peer, heartbeat: Heartbeat) -> Hea
         ..Heartbeat::default()
     };
     leader
-        .pool
-        .lock()
+        .lock_pool()
         .record_heartbeat(peer.principal, heartbeat);
     let view = leader.build_view();
     HeartbeatResponse {

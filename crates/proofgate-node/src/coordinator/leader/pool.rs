@@ -3,10 +3,10 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use proofgate_core::{
-    MAX_TASK_COUNT, Principal, Role, TaskId,
+    CoordinatorId, MAX_TASK_COUNT, Principal, Role, TaskId,
     closing::NodeHealth,
-    detector::Capabilities,
-    timeouts::{HEARTBEAT_INTERVAL, NODE_DOWN_TIMEOUT, QUIET_TICK_INTERVAL, Timeouts},
+    detector::{ObserverClock, SilenceStart},
+    timeouts::{HEARTBEAT_INTERVAL, QUIET_TICK_INTERVAL, Timeouts},
 };
 use proofgate_proto::status::Alarm;
 use tokio::time::Instant;
@@ -26,11 +26,9 @@ const MAX_DELAYS_PER_NODE: usize = 32;
 const MAX_ALARM_TEXT_BYTES: usize = 500;
 
 pub(super) struct Pool {
-    pub(super) started_at: Instant,
-    /// The health of the previous leader, in its last view.
-    pub(super) predecessor: Capabilities,
+    pub(super) clock: ObserverClock,
     /// A coordinator appears once for itself and once, as a verifier, for its fallback verifier.
-    pub(super) nodes: BTreeMap<(Principal, Kind), (Instant, Heartbeat)>,
+    pub(super) nodes: BTreeMap<(Principal, Kind), (SilenceStart, Heartbeat)>,
     pub(super) replication_targets: ReplicationTargets,
 }
 
@@ -43,9 +41,11 @@ pub(super) enum Kind {
 impl Pool {
     /// Starts from the previous leader's view. The nodes that were up count as suspect, but as up,
     /// while they find this leader; those that were down stay down. The previous leader has been
-    /// silent since it sent that view. Every node keeps its alarms.
+    /// silent since it sent that view, and the silence of its site counts at once. Every node keeps its alarms.
     pub fn from_view(received: &ReceivedView) -> Self {
         let (view, started_at) = (&received.view, Instant::now());
+        let clock = ObserverClock::new(started_at.into_std());
+        let previous_site = view.leader.and_then(|it| view.registry.get_site(it));
         let view_age =
             (received.received_at).map_or(Duration::ZERO, |instant| started_at - instant);
         let ingest = view.ingest.iter().map(|ingest| {
@@ -56,6 +56,7 @@ impl Pool {
                 is_saturated: ingest.is_busy,
                 address: Some(ingest.endpoint.address.clone()),
                 upload_count: ingest.upload_count,
+                verdict_latency_ms: view.verdict_latency_ms,
                 ..IngestLoad::default()
             };
             let heartbeat = Heartbeat {
@@ -79,6 +80,13 @@ impl Pool {
                 } else {
                     Duration::from_millis(silent_ms)
                 };
+                let start = match is_up(silent_ms) && view.registry.get_site(key.0) != previous_site
+                {
+                    true => {
+                        clock.inherit_silence(silence, Duration::ZERO, view.get_silence_allowance())
+                    }
+                    false => clock.inherit_silence(silence, silence, Duration::ZERO),
+                };
                 // A view adds the silence to the ages in a heartbeat.
                 let rebase = |alarm: &Alarm| Alarm {
                     age_s: (alarm.age_s.saturating_add(view_age.as_secs() as u32))
@@ -87,15 +95,25 @@ impl Pool {
                 };
                 let alarms = view.alarms.iter().filter(|alarm| alarm.node == key.0);
                 heartbeat.alarms = alarms.take(MAX_ALARMS_PER_NODE).map(rebase).collect();
-                (key, (started_at - silence, heartbeat))
+                (key, (start, heartbeat))
             });
         Self {
-            started_at,
-            predecessor: (view.leader)
-                .map_or(Capabilities::UNKNOWN, |it| view.get_capabilities(it)),
             nodes: nodes.collect(),
+            clock,
             replication_targets: ReplicationTargets::default(),
         }
+    }
+
+    /// Brings the clock up to date. Every other method uses the time of this call.
+    pub fn advance_clock(&mut self, voters: impl Iterator<Item = CoordinatorId>, has_quorum: bool) {
+        let find_start = |id: CoordinatorId| Some(self.nodes.get(&(id.into(), Kind::Ingest))?.0);
+        let starts = Vec::from_iter(voters.map(find_start));
+        (self.clock).advance(&starts, has_quorum, Instant::now().into_std());
+    }
+
+    /// Returns the silence since `start` that counts against its node.
+    pub fn get_silent_ms(&self, start: SilenceStart) -> u64 {
+        self.clock.get_silence(start).as_millis() as u64
     }
 
     pub fn record_heartbeat(&mut self, node: Principal, mut heartbeat: Heartbeat) {
@@ -121,23 +139,9 @@ impl Pool {
         } else {
             Kind::Verifier
         };
-        self.discount_own_delay();
-        self.nodes.insert((node, kind), (Instant::now(), heartbeat));
-        self.nodes
-            .retain(|_, (silent_since, _)| silent_since.elapsed() < FORGET_AFTER);
-    }
-
-    /// Takes the time in which this leader took no heartbeat at all out of the silence of the nodes that were up. It was
-    /// starved or had no lease, and its first views would otherwise call all those lost that have yet to reach it again.
-    fn discount_own_delay(&mut self) {
-        let silences = self.nodes.values().map(|it| it.0.elapsed());
-        let delay = silences.fold(self.started_at.elapsed(), Duration::min);
-        if delay >= Timeouts::from_round_trip_ms(0).node_suspect {
-            for (silent_since, _) in self.nodes.values_mut() {
-                *silent_since +=
-                    delay * u32::from(silent_since.elapsed() < delay + NODE_DOWN_TIMEOUT);
-            }
-        }
+        let start = self.clock.start_silence(Duration::ZERO);
+        self.nodes.insert((node, kind), (start, heartbeat));
+        (self.nodes).retain(|_, (start, _)| self.clock.get_age(*start) < FORGET_AFTER);
     }
 
     /// Starts the silence of `node` when its next heartbeat is due, which is later if `view` is quiet or has long queues.
@@ -145,7 +149,9 @@ impl Pool {
         let pause = (QUIET_TICK_INTERVAL - HEARTBEAT_INTERVAL) * u32::from(view.is_quiet);
         for kind in [Kind::Ingest, Kind::Verifier] {
             if let Some((silent_since, _)) = self.nodes.get_mut(&(node, kind)) {
-                *silent_since = Instant::now() + pause + view.get_silence_allowance();
+                *silent_since = self
+                    .clock
+                    .start_silence(pause + view.get_silence_allowance());
             }
         }
     }
@@ -159,10 +165,12 @@ impl Pool {
             .iter()
             .filter_map(move |(&(node, _), (silent_since, heartbeat))| {
                 let load = heartbeat.ingest.as_ref()?;
+                let silence = self.clock.get_age(*silent_since);
                 Some(NodeHealth {
                     node,
                     incarnation: heartbeat.incarnation,
-                    silence: silent_since.elapsed(),
+                    silence,
+                    excused_time: silence.saturating_sub(self.clock.get_silence(*silent_since)),
                     is_overloaded: heartbeat.is_overloaded,
                     has_late_threads: load.has_late_threads,
                     capabilities: view.find_ingest(node)?.capabilities,
@@ -179,27 +187,42 @@ impl Pool {
     }
 }
 
-pub(super) fn get_elapsed_ms(instant: Instant) -> u64 {
-    instant.elapsed().as_millis() as u64
-}
-
 #[cfg(test)]
 mod tests {
+    use proofgate_core::{PublicKey, Registration, SiteId};
+
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn time_in_which_the_leader_takes_no_heartbeat_is_no_silence() {
-        let mut pool = Pool::from_view(&ReceivedView::default());
-        let [dead, healthy, first] = [1, 2, 3].map(|id| Principal::new(Role::Verifier, id));
-        pool.record_heartbeat(dead, Heartbeat::default());
-        for _ in 0..20 {
-            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-            pool.record_heartbeat(healthy, Heartbeat::default());
+    async fn new_leader_counts_only_the_silence_of_the_previous_site_at_once() {
+        let [leader, near, far] = [
+            (Role::Coordinator, 1),
+            (Role::Verifier, 1),
+            (Role::Verifier, 2),
+        ]
+        .map(|(role, id)| Principal::new(role, id));
+        let register = |node: Principal| {
+            let (key, site) = (PublicKey([0; 32]), SiteId(node.id));
+            (node, Registration { key, site })
+        };
+        for (is_overloaded, expected_ms) in [(false, [900, 400]), (true, [900, 0])] {
+            let view = View {
+                leader: Some(leader),
+                registry: std::sync::Arc::new(
+                    [leader, near, far].map(register).into_iter().collect(),
+                ),
+                verifiers: vec![(near, 0), (far, 0)],
+                is_overloaded,
+                ..View::default()
+            };
+            let mut received = ReceivedView::default();
+            received.view = view;
+            let mut pool = Pool::from_view(&received);
+            tokio::time::sleep(Duration::from_millis(400)).await;
+            pool.advance_clock([CoordinatorId(2)].into_iter(), true);
+            let get_silent_ms = |node| pool.get_silent_ms(pool.nodes[&(node, Kind::Verifier)].0);
+            assert_eq!([near, far].map(get_silent_ms), expected_ms);
         }
-        tokio::time::sleep(Duration::from_secs(5)).await;
-        pool.record_heartbeat(first, Heartbeat::default());
-        let silences = [dead, healthy].map(|it| pool.nodes[&(it, Kind::Verifier)].0.elapsed());
-        assert_eq!(silences.map(|it| it.as_secs()), [7, 0]);
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, MutexGuard, RwLock};
 use proofgate_core::{
     CoordinatorId, Principal, SubmissionId, TaskId,
     clone_detector::CloneDetector,
@@ -101,6 +101,15 @@ pub(super) struct Leader {
 impl Leader {
     pub(super) fn get_task_id(&self) -> TaskId {
         self.coordinator.node.consortium.get_task_id()
+    }
+
+    /// Locks the pool, and brings its clock up to date.
+    pub(super) fn lock_pool(&self) -> MutexGuard<'_, Pool> {
+        let replica = &self.coordinator.replica;
+        let (voters, has_quorum) = (replica.list_voters(), replica.has_quorum());
+        let mut pool = self.pool.lock();
+        pool.advance_clock(voters.into_values(), has_quorum);
+        pool
     }
 
     pub(super) fn list_leaders(&self) -> Vec<Arc<Self>> {

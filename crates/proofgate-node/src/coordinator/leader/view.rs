@@ -8,17 +8,14 @@ use std::{
 use proofgate_core::{
     Principal, Role,
     closing::{ClusterHealth, RoundWait},
-    detector::{Cause, Observation, assess_nodes},
+    detector::{Cause, Observation, assess_nodes, find_median},
     state::ClusterState,
     timeouts::{QUIET_MARGIN, Timeouts},
 };
 use proofgate_proto::{get_endpoint, status::Alarm};
 use proofgate_transport::Endpoint;
 
-use super::{
-    Leader,
-    pool::{Kind, get_elapsed_ms},
-};
+use super::{Leader, pool::Kind};
 use crate::{
     monitor::ALARM_DURATION,
     overload::detect_overload,
@@ -70,7 +67,7 @@ impl Leader {
                 (it.waits.lock().clone(), unreadable_holders),
             )
         }));
-        let mut pool = self.pool.lock();
+        let mut pool = self.lock_pool();
         let replicating_disks =
             (self.coordinator.replica).list_replicating_disks(&mut pool.replication_targets);
         let state = self.coordinator.applied.read_cluster();
@@ -93,7 +90,7 @@ impl Leader {
                 self.coordinator.replica.get_commit_duration(),
             ),
             commit_timeout_ms: self.coordinator.replica.get_commit_timeout().as_millis() as u32,
-            leader_uptime_ms: get_elapsed_ms(pool.started_at),
+            leader_uptime_ms: pool.clock.get_uptime().as_millis() as u64,
             exclusions_version: state.get_exclusions_version(),
             ..View::default()
         };
@@ -108,7 +105,7 @@ impl Leader {
                 .clone()
                 .filter_map(|(&(node, _), (silent_since, heartbeat))| {
                     let is_late = heartbeat.ingest.as_ref()?.has_late_threads
-                        && is_up(get_elapsed_ms(*silent_since));
+                        && is_up(pool.get_silent_ms(*silent_since));
                     (is_late && node.role == Role::Coordinator).then_some(node)
                 });
         view.is_overloaded = detect_overload(
@@ -153,7 +150,7 @@ impl Leader {
             ];
             Observation {
                 node,
-                silence: silent_since.elapsed(),
+                silence: pool.clock.get_silence(*silent_since),
                 faults: Vec::from_iter(faults.into_iter().filter_map(|it| it.1.then_some(it.0))),
                 has_late_threads: view.is_overloaded || load.is_some_and(|it| it.has_late_threads),
                 poll_delays: &heartbeat.coordinator_delays,
@@ -169,7 +166,7 @@ impl Leader {
             load.is_none_or(|it| it.address.is_some()) || find_member(it.node).is_some()
         };
         let observations = Vec::from_iter(observations.filter(is_callable));
-        let uptime = pool.started_at.elapsed();
+        let uptime = pool.clock.get_uptime();
         let assessment = assess_nodes(
             &observations,
             &state.registry,
@@ -177,12 +174,17 @@ impl Leader {
             uptime,
         );
         view.placement = assessment.placement;
+        let find_load = |node| pool.nodes.get(&(node, Kind::Ingest))?.1.ingest.as_ref();
+        let latencies = (view.placement.list_nodes().filter_map(find_load))
+            .map(|load| Duration::from_millis(load.verdict_latency_ms.into()));
+        view.verdict_latency_ms = find_median(latencies).as_millis() as u32;
         view.transfer_delay_ms = assessment.transfer_delay.as_millis() as u32;
         view.queueing_delay_ms = assessment.queueing_delay.as_millis() as u32;
         for (&(node, kind), (silent_since, heartbeat)) in listed {
-            let silent_ms = get_elapsed_ms(*silent_since);
+            let silent_ms = pool.get_silent_ms(*silent_since);
+            let age_s = pool.clock.get_age(*silent_since).as_secs() as u32;
             let alarms = heartbeat.alarms.iter().map(|alarm| Alarm {
-                age_s: alarm.age_s.saturating_add((silent_ms / 1_000) as u32),
+                age_s: alarm.age_s.saturating_add(age_s),
                 ..alarm.clone()
             });
             (view.alarms)
@@ -250,7 +252,8 @@ impl Leader {
         ClusterHealth {
             timeouts: view.get_timeouts(),
             nodes: listed.collect(),
-            unlisted_silence: pool.started_at.elapsed(),
+            unlisted_silence: pool.clock.get_uptime() + pool.clock.get_stopped_time(),
+            unlisted_excused_time: pool.clock.get_stopped_time(),
             can_store_bodies: view.can_store_bodies(self.get_task_id()),
             unreadable_holders: view.get_task(self.get_task_id()).unreadable_holders.clone(),
         }
