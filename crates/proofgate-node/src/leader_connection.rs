@@ -330,6 +330,7 @@ impl LeaderConnection {
                 alarms: self.node.monitor.list_alarms(),
                 exclusions_version: (self.exclusions.read().as_ref())
                     .map_or(0, |(version, _)| *version),
+                task_revision: self.get_state().view.task_revision,
             };
             tokio::select! {
                 result = self.send_heartbeat(heartbeat) => if let Err(status) = result {
@@ -469,7 +470,8 @@ impl LeaderConnection {
                 ROUND_TRIP_WINDOW,
             );
         }
-        let view = response.view;
+        let mut view = response.view;
+        view.restore_omitted_tasks(&self.get_state().view);
         *self.node.monitor.registry.lock() = view.registry.clone();
         self.node.overload.set_present(view.is_overloaded);
         let own = self.node.principal;

@@ -30,6 +30,7 @@ mod stage;
 mod sums;
 mod verifier;
 mod view;
+mod view_delta;
 
 pub use config::{MonitorAudience, NodeConfig};
 pub use coordinator::{

@@ -93,6 +93,8 @@ pub struct Heartbeat {
     pub alarms: Vec<Alarm>,
     /// The version of the exclusions that the sender holds.
     pub exclusions_version: u64,
+    /// The [`View::task_revision`] that the sender holds.
+    pub task_revision: u64,
     /// The milliseconds by which each coordinator has answered the sender later than usual.
     pub coordinator_delays: Vec<(proofgate_core::CoordinatorId, u32)>,
 }

@@ -30,6 +30,14 @@ pub struct View {
     pub voters: BTreeSet<u64>,
     /// The rounds of each task.
     pub tasks: BTreeMap<TaskId, TaskView>,
+    /// Identifies `tasks` in the next heartbeat; 0 asks for all of them.
+    pub task_revision: u64,
+    /// In a heartbeat's answer, whether `tasks` lacks those that have not changed since the heartbeat's revision.
+    pub omits_tasks: bool,
+    /// The `remaining_ms` of each omitted task that has a round.
+    pub omitted_remaining_ms: Vec<(TaskId, u64)>,
+    /// The length of the changed tasks that the receiver has merged since it got all.
+    pub merged_bytes: usize,
     /// Whether every deadline is far, and no submission is in progress. Nodes then send fewer messages.
     pub is_quiet: bool,
     /// Whether many banks saturate the coordinators' CPUs. Nodes then send larger batches, and wait longer for answers.
@@ -65,7 +73,7 @@ pub struct View {
 }
 
 /// What the leader knows of one task.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct TaskView {
     /// Its name.
     pub name: String,

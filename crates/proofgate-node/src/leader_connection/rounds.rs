@@ -58,12 +58,19 @@ impl LeaderConnection {
     async fn verify_round(&self, view: &View, task: &TaskView) -> Option<CurrentRound> {
         let announcement = task.announcement.clone()?;
         let (round, known) = (announcement.statement.get_round_id(), self.get_state());
-        let (context, committee) =
-            match (known.find_round(round)).filter(|it| it.announcement == announcement) {
-                Some(known) => (known.context.clone(), known.decisions.committee.clone()),
-                None => self.verify_context(view, task, &announcement).await?,
-            };
-        let digest = announcement.statement.compute_digest();
+        let known = (known.find_round(round)).filter(|it| {
+            Arc::ptr_eq(&it.announcement, &announcement) || it.announcement == announcement
+        });
+        let (digest, (context, committee)) = match known {
+            Some(it) => (
+                it.digest,
+                (it.context.clone(), it.decisions.committee.clone()),
+            ),
+            None => (
+                announcement.statement.compute_digest(),
+                self.verify_context(view, task, &announcement).await?,
+            ),
+        };
         let decisions = DecisionContext {
             round,
             announcement: digest,

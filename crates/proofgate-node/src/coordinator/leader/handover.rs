@@ -19,7 +19,7 @@ impl Leader {
         let (origin, mut ejected) = (Instant::now(), BTreeSet::new());
         loop {
             sleep(HEARTBEAT_INTERVAL).await;
-            let (view, now) = (self.build_view(), origin.elapsed());
+            let (view, now) = (self.build_cluster_view(), origin.elapsed());
             for &member in view.placement.ejected.symmetric_difference(&ejected) {
                 let storing = view.get_capabilities(member).storing;
                 tracing::info!(node = %member, ?storing, "the health of a node has changed");

@@ -45,11 +45,11 @@ pub(super) async fn handle_heartbeat(
             .task
             .take_if(|name| proofgate_core::NamedTask::check_name(name).is_err());
     }
-    let known_version = heartbeat.exclusions_version;
+    let (known_version, known_revision) = (heartbeat.exclusions_version, heartbeat.task_revision);
     leader
         .lock_pool()
         .record_heartbeat(peer.principal, heartbeat);
-    let mut view = leader.build_view();
+    let mut view = leader.build_cluster_view();
     leader.pool.lock().expect_heartbeat(peer.principal, &view);
     if !view.is_quiet && peer.principal != leader.coordinator.node.principal {
         leader.coordinator.leader_connection.end_quiet_interval();
@@ -62,6 +62,7 @@ pub(super) async fn handle_heartbeat(
             }
         }
     }
+    (leader.pool.lock().task_revisions).omit_known_tasks(&mut view, known_revision);
     let has_quorum = leader.coordinator.replica.has_quorum();
     let state = leader.coordinator.applied.read();
     let version = state.get_exclusions_version();

@@ -1,6 +1,9 @@
 //! The nodes that the leader hears from, and the view that it sends back.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use proofgate_core::{
     CoordinatorId, MAX_TASK_COUNT, Principal, Role, TaskId,
@@ -16,6 +19,7 @@ use crate::{
     raft::ReplicationTargets,
     rpc::{Heartbeat, IngestLoad},
     view::{View, is_up},
+    view_delta::TaskRevisions,
 };
 
 /// A node that has been silent for this long is no longer listed.
@@ -30,6 +34,9 @@ pub(super) struct Pool {
     /// A coordinator appears once for itself and once, as a verifier, for its fallback verifier.
     pub(super) nodes: BTreeMap<(Principal, Kind), (SilenceStart, Heartbeat)>,
     pub(super) replication_targets: ReplicationTargets,
+    /// The holders from which any task could not read bodies, at the latest heartbeat.
+    pub(super) unreadable_holders: BTreeSet<Principal>,
+    pub(super) task_revisions: TaskRevisions,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,6 +108,8 @@ impl Pool {
             nodes: nodes.collect(),
             clock,
             replication_targets: ReplicationTargets::default(),
+            unreadable_holders: BTreeSet::new(),
+            task_revisions: TaskRevisions::default(),
         }
     }
 

@@ -55,8 +55,8 @@ fn describe_task(
 }
 
 impl Leader {
-    pub(super) fn build_view(&self) -> View {
-        let voters = self.coordinator.replica.list_voters().into_keys().collect();
+    /// Returns the view for a heartbeat's answer, which describes every task.
+    pub(super) fn build_cluster_view(&self) -> View {
         let leaders = self.list_leaders();
         let needs_further_verifiers =
             (leaders.iter()).any(|it| it.verification.needs_further_verifiers());
@@ -67,6 +67,35 @@ impl Leader {
                 (it.waits.lock().clone(), unreadable_holders),
             )
         }));
+        self.pool.lock().unreadable_holders = (waits.values())
+            .flat_map(|(_, holders)| holders.iter().copied())
+            .collect();
+        let mut view = self.build_view();
+        let state = self.coordinator.applied.read_cluster();
+        view.tasks.extend(state.list_tasks().map(|task| {
+            let waits = waits.remove(&task.get_task()).unwrap_or_default();
+            (task.get_task(), describe_task(task, waits))
+        }));
+        let exclusions = &state.roster.exclusions;
+        // One site beyond the quorum settles a disagreement. A new leader first gives all time to report.
+        let verifiers = view.verifiers.iter().filter(|(node, silent_ms)| {
+            is_up(*silent_ms) && !exclusions.drained_nodes.contains(node)
+        });
+        let site_count = state.registry.count_sites(verifiers.map(|(node, _)| *node));
+        let lacks_site = |task: &TaskView| site_count <= task.verdict_site_count as usize;
+        let mut live = view.ingest.iter().filter(|it| is_up(it.silent_ms));
+        view.is_quiet = (view.tasks.values())
+            .all(|task| Duration::from_millis(task.remaining_ms) > QUIET_MARGIN)
+            && live.all(|ingest| ingest.upload_count == 0);
+        view.needs_stand_ins = (view.tasks.values().any(lacks_site) || needs_further_verifiers)
+            && view.leader_uptime_ms > 500;
+        view
+    }
+
+    /// Returns the view of the nodes, without any task. Each task calls it at every tick.
+    pub(super) fn build_view(&self) -> View {
+        let voters = self.coordinator.replica.list_voters().into_keys().collect();
+        let unreadable_holders = self.list_unreadable_holders();
         let mut pool = self.lock_pool();
         let replicating_disks =
             (self.coordinator.replica).list_replicating_disks(&mut pool.replication_targets);
@@ -76,15 +105,6 @@ impl Leader {
             coordinators: committee.members.iter().map(get_endpoint).collect(),
             voters,
             registry: state.registry.clone(),
-            tasks: state
-                .list_tasks()
-                .map(|task| {
-                    (
-                        task.get_task(),
-                        describe_task(task, waits.remove(&task.get_task()).unwrap_or_default()),
-                    )
-                })
-                .collect(),
             leader: Some(self.coordinator.node.principal),
             round_trip_ms: Timeouts::compute_commit_round_trip_ms(
                 self.coordinator.replica.get_commit_duration(),
@@ -121,7 +141,7 @@ impl Leader {
                 .and_then(|it| it.raft_id)
                 .filter(|_| node.role == Role::Coordinator);
             let is_unreadable =
-                (view.tasks.values()).any(|it| it.unreadable_holders.contains(&node));
+                unreadable_holders.contains(&node) || pool.unreadable_holders.contains(&node);
             let faults = [
                 (
                     Cause::Drained,
@@ -222,24 +242,12 @@ impl Leader {
                 _ => {}
             }
         }
-        // One site beyond the quorum settles a disagreement. A new leader first gives all time to report.
-        let verifiers = view.verifiers.iter().filter(|(node, silent_ms)| {
-            is_up(*silent_ms) && !exclusions.drained_nodes.contains(node)
-        });
-        let site_count = state.registry.count_sites(verifiers.map(|(node, _)| *node));
-        let lacks_site = |task: &TaskView| site_count <= task.verdict_site_count as usize;
-        let mut live = view.ingest.iter().filter(|it| is_up(it.silent_ms));
-        view.is_quiet = (view.tasks.values())
-            .all(|task| Duration::from_millis(task.remaining_ms) > QUIET_MARGIN)
-            && live.all(|ingest| ingest.upload_count == 0);
-        view.needs_stand_ins = (view.tasks.values().any(lacks_site) || needs_further_verifiers)
-            && view.leader_uptime_ms > 500;
         view
     }
 
     /// Describes the ingest roles that the view lists.
     pub(super) fn build_health(&self) -> ClusterHealth {
-        let view = self.build_view();
+        let (view, unreadable_holders) = (self.build_view(), self.list_unreadable_holders());
         let pool = self.pool.lock();
         // A certificate alone lets a node send heartbeats, so it must not affect any timer of a round.
         let is_registered = |node| {
@@ -255,7 +263,7 @@ impl Leader {
             unlisted_silence: pool.clock.get_uptime() + pool.clock.get_stopped_time(),
             unlisted_excused_time: pool.clock.get_stopped_time(),
             can_store_bodies: view.can_store_bodies(self.get_task_id()),
-            unreadable_holders: view.get_task(self.get_task_id()).unreadable_holders.clone(),
+            unreadable_holders,
         }
     }
 }
