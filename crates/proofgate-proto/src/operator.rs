@@ -244,9 +244,10 @@ pub struct SignAnnouncement(
     pub Vec<Endorsed<Committee>>,
 );
 
-/// Asks a frozen coordinator to sign what follows from the reports of all.
+/// Asks a frozen coordinator to sign what follows from the reports of all. With the head of the orders of an earlier
+/// resolution, this one has no orders, and fails with `FailedPrecondition` if the coordinator no longer has those.
 #[derive(Clone, Debug)]
-pub struct Resolve(pub Resolution, pub Option<TaskId>);
+pub struct Resolve(pub Resolution, pub Option<TaskId>, pub Option<Digest>);
 
 /// Ends an eviction on one coordinator: it founds a new Raft group on this state.
 #[derive(Clone, Debug)]

@@ -5,8 +5,9 @@ use std::{future::pending, time::Duration};
 use futures::{StreamExt, stream::FuturesUnordered};
 pub use proofgate_core::eviction::EvictionOptions;
 use proofgate_core::{
-    Certificate, CoordinatorId, Member, Registration, TaskId,
+    Certificate, CoordinatorId, Digest, Member, Registration, TaskId,
     eviction::{Driver, DriverKeys, Request, Response, Step},
+    signer::Resolution,
     state::{Approvals, Operation, SignedProposal},
     timeouts::RETRY_DELAY,
 };
@@ -128,7 +129,7 @@ impl Operator {
                 }
                 Step::Wait(wake_time) => wake_time,
                 Step::Send(members, request) => {
-                    let authority = (evicted, approvals.as_ref());
+                    let authority = (evicted, approvals.as_ref(), driver.get_chain_head());
                     let send = |member| {
                         self.send_request(member, driver.get_task(), request.clone(), authority)
                     };
@@ -193,7 +194,7 @@ impl Operator {
         member: Member,
         task: Option<TaskId>,
         request: Request,
-        (evicted, approvals): (CoordinatorId, Option<&Approvals>),
+        (evicted, approvals, head): (CoordinatorId, Option<&Approvals>, Digest),
     ) -> Result<(CoordinatorId, Response), Error> {
         let member = &member;
         let response = match request {
@@ -204,11 +205,32 @@ impl Operator {
                 let request = LimitSeals(round, task, evicted, approvals.cloned());
                 Response::Progress(self.call_member(member, request).await?)
             }
-            Request::Freeze(eviction, transcript, approvals) => Response::Report(
-                (self.call_member(member, Freeze(eviction, transcript, approvals, task))).await?,
-            ),
+            Request::Freeze(eviction, transcript, approvals) => {
+                let short = task.map(|_| {
+                    Freeze(
+                        eviction.clone(),
+                        Default::default(),
+                        approvals.clone(),
+                        task,
+                    )
+                });
+                let full = Freeze(eviction, transcript, approvals, task);
+                Response::Report(self.call_without_orders(member, short, full).await?)
+            }
             Request::Resolve(resolution) => {
-                Response::Settlement(self.call_member(member, Resolve(resolution, task)).await?)
+                let short = task.map(|_| {
+                    let orders = Vec::new();
+                    Resolve(
+                        Resolution {
+                            orders,
+                            ..resolution.clone()
+                        },
+                        task,
+                        Some(head),
+                    )
+                });
+                let full = Resolve(resolution, task, None);
+                Response::Settlement(self.call_without_orders(member, short, full).await?)
             }
             Request::SignReceipts(certificate, changes) => Response::Receipts(
                 (self.call_member(member, SignReceipts(certificate, changes))).await?,
@@ -223,6 +245,23 @@ impl Operator {
             }
         };
         Ok((member.id, response))
+    }
+
+    /// Sends `short`, which omits the orders that `member` has from an earlier request. If it has restarted since, it
+    /// refuses that, and gets `full`.
+    async fn call_without_orders<R: Rpc + Clone>(
+        &self,
+        member: &Member,
+        short: Option<R>,
+        full: R,
+    ) -> Result<R::Response, Error> {
+        if let Some(request) = short {
+            match self.call_member(member, request).await {
+                Err(Error::Rejected { .. }) => {}
+                result => return result,
+            }
+        }
+        self.call_member(member, full).await
     }
 
     /// Repeats `request` until `member` answers or refuses it. A coordinator restarts twice during an

@@ -183,6 +183,11 @@ impl Driver {
         self.task
     }
 
+    /// Returns the head of the orders in the latest [`Request::Resolve`].
+    pub fn get_chain_head(&self) -> Digest {
+        self.state.operator_chain.get_head()
+    }
+
     /// Returns why further tasks have lost rounds, or may stall. The operator has accepted that.
     pub fn get_task_errors(&self) -> &[EvictionError] {
         &self.task_errors
@@ -633,9 +638,18 @@ impl Driver {
         self.restore_state();
     }
 
-    pub(super) fn restore_state(&mut self) {
+    fn restore_state(&mut self) {
         let transcripts = Vec::from_iter(self.transcripts.iter().chain([&self.own]));
         self.state = ClusterState::restore(&self.consortium, &transcripts);
+    }
+
+    /// Does the same as [`Self::restore_state`] after a step of the current task. That of a further task changes no other.
+    pub(super) fn restore_current_task(&mut self) {
+        let Some(task) = self.task else {
+            return self.restore_state();
+        };
+        let transcripts = Vec::from_iter(self.transcripts.iter().chain([&self.own]));
+        (self.state).restore_further_tasks(&self.consortium, &[task], &transcripts);
     }
 
     pub(super) fn send(&mut self, phase: Phase, request: Request) -> Step {

@@ -80,10 +80,12 @@ impl Driver {
 
     pub(super) fn resolve_round(&mut self, resolution: Resolution) -> Result<Step, EvictionError> {
         let consortium = self.consortium.to_task(self.get_task_state().get_task());
-        (resolution.decide(&consortium)).map_err(|denial| EvictionError::Unresolved {
-            denial,
-            absent: self.list_absent(),
-        })?;
+        (resolution.decide_with_chain(&consortium, &self.state.operator_chain)).map_err(
+            |denial| EvictionError::Unresolved {
+                denial,
+                absent: self.list_absent(),
+            },
+        )?;
         Ok(self.send(Phase::Resolve, Request::Resolve(resolution)))
     }
 
@@ -129,7 +131,7 @@ impl Driver {
 
     /// Asks for signatures on the announcement of the last round, if that has ended before any log held a majority.
     pub(super) fn complete_announcement(&mut self) -> Result<Step, EvictionError> {
-        self.restore_state();
+        self.restore_current_task();
         let state = self.get_task_state();
         let held = self.list_transcripts().flat_map(|it| &it.announcements);
         let request = state.certificates.last().and_then(|certificate| {
@@ -169,7 +171,7 @@ impl Driver {
 
     /// Asks for the receipts of the next published round after `last_round` that lacks any.
     fn complete_receipts(&mut self, last_round: u64) -> Result<Step, EvictionError> {
-        self.restore_state();
+        self.restore_current_task();
         let state = self.get_task_state();
         let batches = self.list_transcripts().flat_map(|it| &it.batches);
         let needed = batches.filter_map(|batch| {

@@ -25,7 +25,7 @@ use crate::{
     AbortReason, AcceptanceBatch, Announcement, Certificate, Committee, CommitteeChain, Consortium,
     CoordinatorId, Digest, Endorsed, ModelState, Principal, RoundResult, Signed, Statement,
     encoding,
-    state::{ClusterState, Operation, OperatorChain, Order, OrderedState},
+    state::{ClusterState, Operation, OperatorChain, Order, OrderedState, has_sealed_order},
 };
 
 /// What an operator's order says. The caller verifies the order.
@@ -158,8 +158,25 @@ impl Resolution {
 
     /// Verifies the evidence, and returns what to sign.
     pub fn decide(&self, consortium: &Consortium) -> Result<Settlement, Denial> {
+        self.decide_with_chain(consortium, &self.verify_orders(consortium)?)
+    }
+
+    /// Returns the verified chain of the orders. It has no sealed order, so it holds for every task.
+    pub fn verify_orders(&self, consortium: &Consortium) -> Result<OperatorChain, Denial> {
         let committees = CommitteeChain::new(consortium).with_changes(&self.committee_changes);
-        self.decide_under(Rules::default(), consortium, &committees)
+        let replayed = OrderedState::replay(consortium, &committees, &self.orders).ok();
+        let whole = replayed.filter(|_| !has_sealed_order(&self.orders));
+        Ok(whole.ok_or(Rule::SignedPredecessor)?.chain)
+    }
+
+    /// Does the same as [`Self::decide`], with the verified `chain` in place of the orders.
+    pub(crate) fn decide_with_chain(
+        &self,
+        consortium: &Consortium,
+        chain: &OperatorChain,
+    ) -> Result<Settlement, Denial> {
+        let committees = CommitteeChain::new(consortium).with_changes(&self.committee_changes);
+        self.decide_under(Rules::default(), consortium, &committees, chain)
     }
 
     fn list_records(&self) -> impl Iterator<Item = &FrozenRecord> {
@@ -177,16 +194,10 @@ impl Resolution {
         rules: Rules,
         consortium: &Consortium,
         committees: &CommitteeChain,
+        chain: &OperatorChain,
     ) -> Result<Settlement, Denial> {
-        let ordered_state = OrderedState::replay(consortium, committees, &self.orders);
-        let ordered_state = ordered_state.map_err(|_| Rule::SignedPredecessor)?;
         let (committee, round) = (committees.get_latest(), self.get_round());
-        let excluded = Vec::from_iter(
-            ordered_state
-                .chain
-                .list_evicted()
-                .chain([self.eviction.evicted]),
-        );
+        let excluded = Vec::from_iter(chain.list_evicted().chain([self.eviction.evicted]));
         let absent_count = self.count_absent(committee, &excluded);
         rules.check(Rule::MajorityOfReports, absent_count.is_some())?;
         let absent_count = absent_count.unwrap_or_default();
@@ -241,10 +252,11 @@ impl Resolution {
             return Ok(Settlement::Nothing);
         };
         let announced = self.find_announcement(announcement);
-        let loaded = ordered_state.initial_model.map(|(model, _)| model);
+        let find_loaded =
+            || OrderedState::from_verified(consortium, committees, chain).initial_model;
         let base = (previous.map(|previous| previous.state))
             .or(announced.map(|statement| statement.base))
-            .or(loaded);
+            .or_else(|| Some(find_loaded()?.0));
         Ok(Settlement::Certificate(Certificate {
             cluster_id: committee.cluster_id,
             round,
@@ -411,6 +423,16 @@ impl Signer {
         &mut self,
         resolution: &Resolution,
     ) -> Result<Unsynced<SignedSettlement>, Denial> {
+        self.resolve_with_chain(resolution, &resolution.verify_orders(&self.consortium)?)
+    }
+
+    /// Does the same as [`Self::resolve`], with `chain` in place of the orders of `resolution`. It is the result of
+    /// [`Resolution::verify_orders`] for any task.
+    pub fn resolve_with_chain(
+        &mut self,
+        resolution: &Resolution,
+        chain: &OperatorChain,
+    ) -> Result<Unsynced<SignedSettlement>, Denial> {
         let eviction = resolution.eviction.compute_digest();
         // The settlement replaces the record, so it must follow from everything that this signer has signed.
         let is_reported = |own: &FrozenRecord| {
@@ -422,7 +444,8 @@ impl Signer {
         // Every signer decides under the committees of the resolution, whichever others it knows.
         let committees =
             CommitteeChain::new(&self.consortium).with_changes(&resolution.committee_changes);
-        let settlement = resolution.decide_under(self.rules, &self.consortium, &committees)?;
+        let settlement =
+            resolution.decide_under(self.rules, &self.consortium, &committees, chain)?;
         let digest = Digest::compute(&encoding::encode(&settlement));
         if let Some(signed) = freeze.settlement {
             self.rules.check(Rule::OneCertificate, signed == digest)?;

@@ -35,7 +35,7 @@ pub use eviction::{
     Eviction, RecordSummary, Report, Resolution, SealProgress, Settlement, SignedSettlement,
 };
 pub use keys::{RoundKeys, SubsetKey, UnusableKey};
-pub use order_record::OrderRecord;
+pub use order_record::{OrderRecord, OrderRequirements};
 use proofgate_proof::{KeyError, SecretKey};
 pub use record::{Record, RecordError, Unsynced};
 pub use release::ReleaseKey;

@@ -1,7 +1,7 @@
 //! The operators' chain as a coordinator has applied it. Like the signer's record it outlives the data directory, so
 //! an order that a majority has confirmed reaches every eviction, and no lying leader can open a round without it.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
@@ -11,19 +11,79 @@ use crate::{
     state::{ClusterState, Exclusions, Operation, OperatorChain, Order, OrderedState},
 };
 
-/// The latest chain of orders that a coordinator has applied.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// The latest chain of orders that a coordinator has applied. The signers of all its tasks share one.
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct OrderRecord {
     orders: Vec<Arc<Signed<Order>>>,
-    /// For each order, the first round that had not opened when it was applied. An [inherited](Self::inherit_orders)
-    /// order has none until then.
-    first_rounds: Vec<u64>,
+    requirements: OrderRequirements,
+}
+
+/// Which of the recorded orders the rounds of each task must name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct OrderRequirements(BTreeMap<TaskId, Vec<Requirement>>);
+
+/// From `first_round` on, an announcement names at least the first `order_count` orders.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Requirement {
+    first_round: u64,
+    order_count: usize,
+}
+
+/// One is for the next round, and one for the round in progress. A majority has certified every earlier round, which
+/// therefore gets no other announcement.
+const MAX_REQUIREMENT_COUNT: usize = 2;
+
+impl OrderRequirements {
+    /// Makes the rounds of `task` from `first_round` on name the first `order_count` orders, which is no less than before.
+    pub fn require_orders(&mut self, task: TaskId, first_round: u64, order_count: usize) {
+        let requirements = self.0.entry(task).or_default();
+        // An eviction can drop the round in progress.
+        requirements.retain(|it| it.first_round < first_round);
+        requirements.push(Requirement {
+            first_round,
+            order_count,
+        });
+        requirements.drain(..requirements.len().saturating_sub(MAX_REQUIREMENT_COUNT));
+    }
+
+    fn get_order_count(&self, task: TaskId, round: u64) -> usize {
+        let mut requirements = self.0.get(&task).into_iter().flatten();
+        (requirements.rfind(|it| it.first_round <= round)).map_or(0, |it| it.order_count)
+    }
+
+    /// Returns whether each of `task_count` tasks requires `order_count` orders of some round.
+    fn are_complete(&self, task_count: usize, order_count: usize) -> bool {
+        let mut latest = self.0.values().map(|it| it.last());
+        self.0.len() >= task_count
+            && latest.all(|it| it.is_some_and(|it| it.order_count == order_count))
+    }
 }
 
 impl OrderRecord {
+    /// Returns the record with these stored parts.
+    pub fn new(orders: Vec<Arc<Signed<Order>>>, requirements: OrderRequirements) -> Self {
+        Self {
+            orders,
+            requirements,
+        }
+    }
+
     /// Returns the orders, oldest first.
     pub fn get_orders(&self) -> &[Arc<Signed<Order>>] {
         &self.orders
+    }
+
+    /// Returns which of the orders each round must name.
+    pub fn get_requirements(&self) -> &OrderRequirements {
+        &self.requirements
+    }
+
+    /// Returns the number of orders with which both this record and `orders` begin.
+    pub fn count_common_orders(&self, orders: &[Arc<Signed<Order>>]) -> usize {
+        let mut pairs = orders.iter().zip(&self.orders);
+        // Each order names its predecessor.
+        let last = pairs.rposition(|(other, own)| other.signature == own.signature);
+        last.map_or(0, |index| index + 1)
     }
 
     /// Lists the tasks that the orders create.
@@ -70,40 +130,38 @@ impl OrderRecord {
         }
     }
 
-    /// Returns the record of the chain in `state`, if that covers this one and differs from it.
-    fn extend(&self, state: &ClusterState) -> Option<Self> {
+    /// Returns the record of the chain in `state`, if that covers this one and differs from it. It has requirements for
+    /// every task of `state`, also for one whose signer is not open.
+    pub fn extend(&self, state: &ClusterState) -> Option<Self> {
         let orders = state.operator_chain.get_orders();
-        let is_new = self.first_rounds.len() < self.orders.len()
-            || orders.last().map(|it| it.signature) != self.orders.last().map(|it| it.signature);
+        let is_new = orders.last().map(|it| it.signature)
+            != self.orders.last().map(|it| it.signature)
+            || !(orders.is_empty()
+                || (self.requirements).are_complete(1 + state.tasks.len(), orders.len()));
         (is_new && self.is_covered_by(&state.operator_chain)).then_some(())?;
-        let mut extended = self.with_orders(orders);
-        (extended.first_rounds).resize(orders.len(), state.get_next_round_number());
-        Some(extended)
-    }
-
-    /// Returns this record of a further task with the orders of `cluster`, the default task's record, if that is later.
-    /// A coordinator confirms orders also while the task's signer is not open.
-    pub fn inherit_orders(&self, cluster: &Self) -> Option<Self> {
-        let get_position = |record: &Self| (record.get_epoch(), record.orders.len());
-        (get_position(cluster) > get_position(self)).then(|| self.with_orders(&cluster.orders))
-    }
-
-    fn with_orders(&self, orders: &[Arc<Signed<Order>>]) -> Self {
-        let pairs = orders.iter().zip(&self.orders);
-        let common_count = (pairs.take_while(|(new, old)| new.signature == old.signature)).count();
-        Self {
-            orders: orders.to_vec(),
-            first_rounds: Vec::from_iter(self.first_rounds.iter().copied().take(common_count)),
+        let common_count = self.count_common_orders(orders);
+        let mut requirements = OrderRequirements::default();
+        for task in state.list_tasks() {
+            let id = task.get_task();
+            for earlier in self.requirements.0.get(&id).into_iter().flatten() {
+                let order_count = earlier.order_count.min(common_count);
+                requirements.require_orders(id, earlier.first_round, order_count);
+            }
+            if requirements.get_order_count(id, u64::MAX) < orders.len() {
+                requirements.require_orders(id, task.get_next_round_number(), orders.len());
+            }
         }
+        Some(Self::new(orders.to_vec(), requirements))
     }
 
-    /// Returns whether `announcement` names each order that was recorded before its round opened, or a later one of `chain`.
-    fn admits_announcement(&self, chain: &OperatorChain, announcement: &Announcement) -> bool {
-        let mut first_rounds = self.first_rounds.iter();
-        let Some(index) = first_rounds.rposition(|&round| round <= announcement.round) else {
+    /// Returns whether `announcement` names each order that was recorded before its round opened, or a later one of `state`.
+    fn admits_announcement(&self, state: &ClusterState, announcement: &Announcement) -> bool {
+        let order_count = (self.requirements).get_order_count(state.get_task(), announcement.round);
+        if order_count == 0 {
             return true;
-        };
-        let later = chain.get_orders().iter().skip(index + 1);
+        }
+        let chain = &state.operator_chain;
+        let later = chain.get_orders().iter().skip(order_count);
         let mut heads = (later.map(|order| order.statement.previous)).chain([chain.get_head()]);
         heads.any(|head| announcement.operator_chain == Some(head))
     }
@@ -112,8 +170,13 @@ impl OrderRecord {
 impl Signer {
     /// Sets the durable order record. `None` means that the coordinator may have confirmed orders without one.
     pub fn with_order_record(mut self, record: Option<Arc<OrderRecord>>) -> Self {
-        self.order_record = record;
+        self.set_order_record(record);
         self
+    }
+
+    /// Replaces the order record by the coordinator's latest one, which the signer of any task may have extended.
+    pub fn set_order_record(&mut self, record: Option<Arc<OrderRecord>>) {
+        self.order_record = record;
     }
 
     /// Returns the order record. The caller makes it durable before it uses an output, or confirms an order.
@@ -141,7 +204,7 @@ impl Signer {
         announcement: &Announcement,
     ) -> Result<(), Denial> {
         let is_admitted = (self.order_record.as_ref())
-            .is_none_or(|record| record.admits_announcement(&state.operator_chain, announcement));
+            .is_none_or(|record| record.admits_announcement(state, announcement));
         is_admitted.then_some(()).ok_or(Denial::NotReady)
     }
 }

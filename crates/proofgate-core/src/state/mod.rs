@@ -21,6 +21,7 @@ mod authority;
 mod bodies;
 mod body_reports;
 mod certification;
+mod chain_index;
 mod changes;
 mod checked_fold;
 mod checkpoint_policy;

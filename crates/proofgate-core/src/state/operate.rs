@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     AbortReason, BankId, BankSizes, Digest, Member, ModelState, Principal, PublicKey, Refusal,
-    Role, RoundResult, RoundSettings, Signed, statements::derive_parameters,
+    Role, RoundResult, RoundSettings, Signed, Statement, statements::derive_parameters,
 };
 
 /// The log command that carries an order. A stored log replays by the rules of the release that wrote it.
@@ -52,20 +52,22 @@ impl ClusterState {
         if let (Some(task), Operation::CreateTask) = statement.operation.split_task() {
             self.tasks.insert(task.id, self.create_task(task.id));
         }
-        for task in self.tasks.values_mut() {
-            task.apply_checked_order(
-                order.clone().to_view(task.operator_chain.task),
-                rules,
-                changes,
-            );
+        let digest = statement.compute_digest();
+        let mut sealed = None;
+        for (&id, task) in &mut self.tasks {
+            let view = sealed.as_ref().unwrap_or(&order).clone().to_view(Some(id));
+            if matches!(view.statement.operation, Operation::Sealed(_)) {
+                sealed = Some(view.clone());
+            }
+            task.apply_checked_order((view, digest), rules, changes);
         }
         self.update_succession(&statement.operation);
-        self.apply_checked_order(order, rules, changes);
+        self.apply_checked_order((order, digest), rules, changes);
     }
 
     fn apply_checked_order(
         &mut self,
-        order: Arc<Signed<Order>>,
+        (order, digest): (Arc<Signed<Order>>, Digest),
         rules: OrderRules,
         changes: &mut Changes,
     ) {
@@ -82,7 +84,7 @@ impl ClusterState {
         if let Some(round) = &mut self.round {
             round.apply_order(&order, rules, changes);
         }
-        self.operator_chain.push(order);
+        self.operator_chain.push_with_digest(order, digest);
     }
 
     pub(super) fn check_operation(

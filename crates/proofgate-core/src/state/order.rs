@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Approvals, Operation};
+use super::{Approvals, Operation, chain_index::ChainIndex};
 use crate::{
     Announcement, Charter, Consortium, Digest, Grant, Principal, PublicKey, RoundSettings, Signed,
     Statement, TaskId, Violation, encoding,
@@ -97,6 +97,7 @@ pub struct OperatorChain {
     pub(crate) approval_threshold: Option<u32>,
     /// Under a threshold above 1, the length of each operator's orders without approvals since its key was last pinned.
     pub(crate) unapproved_bytes: BTreeMap<Principal, u64>,
+    pub(crate) index: ChainIndex,
 }
 
 impl OperatorChain {
@@ -140,6 +141,15 @@ impl OperatorChain {
     /// Returns the orders that took effect, oldest first.
     pub fn get_orders(&self) -> &[Arc<Signed<Order>>] {
         &self.orders
+    }
+
+    /// Lists the orders with their digests, which it reads from their successors.
+    pub(crate) fn list_orders_with_digests(
+        &self,
+    ) -> impl Iterator<Item = (&Arc<Signed<Order>>, Digest)> {
+        let successors = self.orders.iter().skip(1);
+        let digests = successors.map(|order| order.statement.previous);
+        self.orders.iter().zip(digests.chain([self.head]))
     }
 
     /// Returns the model that round 1 trains, unless version 1 has loaded it.
@@ -246,6 +256,12 @@ impl OperatorChain {
 
     /// Appends `order`, which is verified, names the head and has taken effect.
     pub(crate) fn push(&mut self, order: Arc<Signed<Order>>) {
+        let digest = order.statement.compute_digest();
+        self.push_with_digest(order, digest);
+    }
+
+    /// Does the same as [`Self::push`], for an order whose `digest` is known.
+    pub(super) fn push_with_digest(&mut self, order: Arc<Signed<Order>>, digest: Digest) {
         // A sealed order can be longer than the original, and no replay may count more than the cluster did.
         let is_sealed = matches!(order.statement.get_signed_operation(), Operation::Sealed(_));
         if order.statement.approvals.is_none() && self.get_approval_threshold() > 1 && !is_sealed {
@@ -273,8 +289,10 @@ impl OperatorChain {
             }
             _ => {}
         }
-        self.head = order.statement.compute_digest();
-        self.orders.push(order.to_view(self.task));
+        let order = order.to_view(self.task);
+        (self.index).add_operation(self.orders.len(), &order.statement.operation);
+        self.head = digest;
+        self.orders.push(order);
     }
 }
 

@@ -4,8 +4,8 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use super::{Authority, Operation, OperatorChain, Order, Roster, order_effects::OrderedValues};
 use crate::{
-    BankId, CommitteeChain, Consortium, CoordinatorId, Member, ModelState, NodeRegistry, PublicKey,
-    RoundSettings, Signed, Statement, Violation,
+    BankId, CommitteeChain, Consortium, CoordinatorId, Digest, Member, ModelState, NodeRegistry,
+    PublicKey, RoundSettings, Signed, Statement, Violation,
 };
 
 /// The result of an operators' chain. Only orders that took effect are in a chain, so each applies
@@ -50,16 +50,7 @@ impl OrderedState {
         mut visit: impl FnMut(&Self),
     ) -> Result<Self, Violation> {
         let (mut ids, mut finished_tasks) = (BTreeSet::new(), BTreeSet::new());
-        let mut ordered_state = Self {
-            chain: OperatorChain::new(consortium),
-            roster: Roster::default(),
-            issued_keys: BTreeSet::new(),
-            registry: consortium.coordinators.iter().collect(),
-            settings: RoundSettings::create_initial(),
-            initial_model: None,
-            round_limit: Some(0),
-            succession: (None, None),
-        };
+        let mut ordered_state = Self::new(consortium);
         for order in orders {
             let (signer, domain) = (order.signer, Order::DOMAIN);
             let order = &order.clone().to_view(consortium.task);
@@ -86,14 +77,68 @@ impl OrderedState {
             }
             let authorized = ordered_state.get_authority().check_order(order);
             authorized.map_err(|cause| Violation::Unauthorized(signer, cause))?;
-            if is_upgrade {
-                ordered_state.registry = derive_upgraded_registry(committees, orders);
-            }
-            ordered_state.apply(&order.statement.operation, committees);
-            ordered_state.chain.push(order.clone());
+            let digest = order.statement.compute_digest();
+            ordered_state.apply_order((order, digest), committees, orders);
             visit(&ordered_state);
         }
         Ok(ordered_state)
+    }
+
+    /// Does the same as [`Self::replay_each`] for the first `order_count` orders of `chain`, without any check.
+    ///
+    /// The caller has verified `chain` in this task's view, or without a sealed order in any view: a signature, a link
+    /// and an authorization are the same in all views. So a cluster's chain is verified once, and not once per task.
+    pub(crate) fn replay_verified(
+        consortium: &Consortium,
+        committees: &CommitteeChain,
+        (chain, order_count): (&OperatorChain, usize),
+        mut visit: impl FnMut(&Self),
+    ) -> Self {
+        let mut ordered_state = Self::new(consortium);
+        let orders = chain.get_orders();
+        let orders = orders.get(..order_count).unwrap_or(orders);
+        for (order, digest) in chain.list_orders_with_digests().take(order_count) {
+            let order = order.clone().to_view(consortium.task);
+            ordered_state.apply_order((&order, digest), committees, orders);
+            visit(&ordered_state);
+        }
+        ordered_state
+    }
+
+    /// Does the same as [`Self::replay_verified`] for all orders of `chain`.
+    pub(crate) fn from_verified(
+        consortium: &Consortium,
+        committees: &CommitteeChain,
+        chain: &OperatorChain,
+    ) -> Self {
+        Self::replay_verified(consortium, committees, (chain, usize::MAX), |_| {})
+    }
+
+    fn new(consortium: &Consortium) -> Self {
+        Self {
+            chain: OperatorChain::new(consortium),
+            roster: Roster::default(),
+            issued_keys: BTreeSet::new(),
+            registry: consortium.coordinators.iter().collect(),
+            settings: RoundSettings::create_initial(),
+            initial_model: None,
+            round_limit: Some(0),
+            succession: (None, None),
+        }
+    }
+
+    /// Applies `order`, which is the next one of `orders`.
+    fn apply_order(
+        &mut self,
+        (order, digest): (&Arc<Signed<Order>>, Digest),
+        committees: &CommitteeChain,
+        orders: &[Arc<Signed<Order>>],
+    ) {
+        if matches!(order.statement.operation, Operation::Upgrade(_)) {
+            self.registry = derive_upgraded_registry(committees, orders);
+        }
+        self.apply(&order.statement.operation, committees);
+        self.chain.push_with_digest(order.clone(), digest);
     }
 
     /// Returns who may order what after these orders.

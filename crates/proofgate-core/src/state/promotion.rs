@@ -116,7 +116,8 @@ impl OperatorChain {
     pub fn list_promotions(
         &self,
     ) -> impl DoubleEndedIterator<Item = (usize, &Signed<Order>, &Promotion)> {
-        let orders = self.get_orders().iter().enumerate();
+        let indexes = self.index.promotions.iter();
+        let orders = indexes.filter_map(|&index| Some((index, self.orders.get(index)?)));
         orders.filter_map(|(index, order)| match &order.statement.operation {
             Operation::Promote(promotion) => Some((index, &**order, promotion)),
             _ => None,

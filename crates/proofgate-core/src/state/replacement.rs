@@ -28,18 +28,30 @@ pub fn find_replacement_after(
     certificates: &[Arc<Endorsed<Certificate>>],
     ended_round: u64,
 ) -> Option<(Replacement, ModelState)> {
-    let find_change = |(index, order): (usize, &Arc<Signed<Order>>)| match order.statement.operation
-    {
-        Operation::ReplaceModel(change) => Some((index as u64, order.signer, change)),
-        _ => None,
+    let mut indexed = orders.iter().enumerate();
+    let latest =
+        indexed.rfind(|(_, it)| matches!(it.statement.operation, Operation::ReplaceModel(_)));
+    evaluate_replacement(latest?, ended_round, |round| {
+        (certificates.iter().rev()).take_while(move |it| it.statement.round > round)
+    })
+}
+
+/// Returns the replacement of the order at `order_index` if it is due after `ended_round`. `list_later` lists the
+/// certificates after a round, in any order.
+fn evaluate_replacement<'a, I: Iterator<Item = &'a Arc<Endorsed<Certificate>>>>(
+    (order_index, order): (usize, &Arc<Signed<Order>>),
+    ended_round: u64,
+    list_later: impl FnOnce(u64) -> I,
+) -> Option<(Replacement, ModelState)> {
+    let Operation::ReplaceModel(change) = order.statement.operation else {
+        return None;
     };
-    let (order_index, operator, change) = orders.iter().enumerate().rev().find_map(find_change)?;
-    let statements = certificates.iter().rev().map(|signed| &signed.statement);
     if ended_round < change.ended_round {
         return None;
     }
-    let later = statements.take_while(|certificate| certificate.round > change.ended_round);
-    let mut certified = later.filter_map(Certificate::get_replacement);
+    let (order_index, operator) = (order_index as u64, order.signer);
+    let mut certified =
+        list_later(change.ended_round).filter_map(|signed| signed.statement.get_replacement());
     let replacement = Replacement {
         operator,
         order_index,
@@ -190,7 +202,12 @@ impl ClusterState {
 
     /// Returns the replacement that is ordered and not yet certified, with its model.
     pub fn find_pending_replacement(&self) -> Option<(Replacement, ModelState)> {
-        find_due_replacement(self.operator_chain.get_orders(), &self.certificates)
+        let index = self.operator_chain.index.last_replacement?;
+        let order = self.operator_chain.get_orders().get(index)?;
+        // Oldest first, the search ends at the certificate of the replacement, however many follow it.
+        evaluate_replacement((index, order), self.certificates.len() as u64, |round| {
+            self.certificates.iter().skip(round as usize)
+        })
     }
 
     /// Lists the replacements in the certificates and in the round in progress, oldest first.

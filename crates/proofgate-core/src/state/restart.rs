@@ -86,11 +86,7 @@ impl OperatorChain {
 
     /// Lists the coordinator of each order to evict. An eviction has one order per attempt that froze a signer.
     pub fn list_evicted(&self) -> impl Iterator<Item = CoordinatorId> {
-        let orders = self.get_orders().iter();
-        orders.filter_map(|order| match order.statement.operation {
-            Operation::Evict(evicted) => Some(evicted),
-            _ => None,
-        })
+        self.index.evicted.iter().copied()
     }
 }
 

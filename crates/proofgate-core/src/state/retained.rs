@@ -8,7 +8,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use super::{
-    ClusterState, Operation, OperatorChain, Phase, Round,
+    ClusterState, OperatorChain, Phase, Round,
     checkpoint_policy::{CheckpointPolicy, DEFAULT_CHECKPOINT_BYTES},
 };
 use crate::{Announcement, BlobRef, Certificate, Endorsed, Refusal, Statement};
@@ -202,11 +202,7 @@ impl ClusterState {
 impl OperatorChain {
     /// Lists the checkpoint policies that operators have set, newest first.
     pub fn list_checkpoint_policies(&self) -> impl Iterator<Item = CheckpointPolicy> {
-        let orders = self.get_orders().iter().rev();
-        orders.filter_map(|order| match order.statement.operation {
-            Operation::SetCheckpoints(policy) => Some(policy),
-            _ => None,
-        })
+        self.index.checkpoint_policies.iter().rev().copied()
     }
 }
 

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use super::{
-    Operation, Order, OrderedState, derive_model_round, find_due_replacement,
+    Operation, OperatorChain, Order, OrderedState, derive_model_round, find_due_replacement,
     sizes::derive_step_gain,
 };
 use crate::{
     AbortReason, Announcement, BankId, Certificate, CommitteeChain, Consortium, Endorsed,
-    ModelState, PublicKey, Replacement, Signed, Statement, Violation, WeightClasses,
+    ModelState, PublicKey, Replacement, Signed, Violation, WeightClasses,
 };
 
 /// The operators' chain, split at the head that a round's announcement names.
@@ -45,15 +45,27 @@ impl RoundOrders {
         announcement: &Announcement,
     ) -> Result<Option<Self>, OrdersError> {
         let chain = OrderedState::replay(consortium, committees, orders)?.chain;
+        Self::from_verified(consortium, committees, &chain, certificates, announcement)
+    }
+
+    /// Does the same as [`Self::verify`] for a `chain` that is verified, and in the view of this task.
+    pub(super) fn from_verified(
+        consortium: &Consortium,
+        committees: &CommitteeChain,
+        chain: &OperatorChain,
+        certificates: &[Arc<Endorsed<Certificate>>],
+        announcement: &Announcement,
+    ) -> Result<Option<Self>, OrdersError> {
         let orders = chain.get_orders();
         let charter = (consortium.get_charter()).or_else(|| chain.get_charter().cloned());
         let Some(head) = announcement.operator_chain else {
             let is_earlier = charter.is_none_or(|charter| announcement.round < charter.first_round);
             return is_earlier.then_some(None).ok_or(OrdersError::UnknownHead);
         };
-        let position = (orders.iter()).position(|order| order.statement.compute_digest() == head);
+        let position = (chain.list_orders_with_digests()).position(|(_, digest)| digest == head);
         let (earlier, later) = orders.split_at(position.ok_or(OrdersError::UnknownHead)? + 1);
-        let ordered_state = OrderedState::replay(consortium, committees, earlier)?;
+        let ordered_state =
+            OrderedState::replay_verified(consortium, committees, (chain, earlier.len()), |_| {});
 
         let (settings, base, bank_count) = (
             &ordered_state.settings,

@@ -13,7 +13,8 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use super::{
-    Attempt, AttemptStatus, Operation, OrderedState, OrdersError, Phase, Round, RoundOrders,
+    Attempt, AttemptStatus, Operation, OperatorChain, OrderedState, OrdersError, Phase, Round,
+    RoundOrders,
     cluster_state::ClusterState,
     has_sealed_order,
     ledger_check::{LedgerCheck, RoundTerms},
@@ -28,23 +29,22 @@ impl ClusterState {
     /// Checks that this state, a snapshot from the leader, may replace `own`.
     pub fn check_snapshot(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
         self.verify_evidence_beyond(consortium, Some(own))?;
+        let (orders, own_orders) = (&self.operator_chain.orders, &own.operator_chain.orders);
+        self.check_keeps_certified(own)?;
+        require_kept("operators' orders", orders.starts_with(own_orders))?;
         self.check_keeps_task(consortium, own)?;
         self.tasks.iter().try_for_each(|(&id, task)| {
             let own_task =
                 (own.tasks.get(&id)).map_or_else(|| Cow::Owned(own.create_task(id)), Cow::Borrowed);
+            task.check_keeps_certified(&own_task)?;
             task.check_keeps_task(&consortium.to_task(id), &own_task)
         })
     }
 
-    /// Checks that the task of this state drops nothing of `own`.
+    /// Checks that the task of this state drops nothing of `own` that follows from its orders and its rounds.
     fn check_keeps_task(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
-        self.check_keeps_certified(own)?;
         self.check_exclusions(consortium, own)?;
-        let (orders, own_orders) = (
-            self.operator_chain.get_orders(),
-            own.operator_chain.get_orders(),
-        );
-        require_kept("operators' orders", orders.starts_with(own_orders))?;
+        let own_orders = own.operator_chain.get_orders();
         // Only the round that `own` has opened can have the roster and the settings of an earlier order.
         let get_opening = |state: &Self| {
             let announcement = &state.round.as_ref()?.announcement.statement;
@@ -87,10 +87,10 @@ impl ClusterState {
     /// Checks that orders account for every drained node and every revoked key. Version 1 has made some
     /// without an order, which only a coordinator that has the upgrade can know.
     fn check_exclusions(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
-        let orders = self.operator_chain.get_orders();
-        let ordered = OrderedState::replay(consortium, &self.committees, orders)?
-            .roster
-            .exclusions;
+        let ordered =
+            OrderedState::from_verified(consortium, &self.committees, &self.operator_chain)
+                .roster
+                .exclusions;
         let (found, known) = (&self.roster.exclusions, &own.roster.exclusions);
         let mut undrained = BTreeSet::new();
         for operation in self.list_later_operations(own) {
@@ -197,7 +197,7 @@ impl ClusterState {
         consortium: &Consortium,
         own: Option<&Self>,
     ) -> Result<(), StateError> {
-        self.verify_task(consortium, own)?;
+        self.verify_task(consortium, own, None)?;
         let created = BTreeSet::from_iter(self.operator_chain.list_tasks().map(|task| &task.id));
         let is_whole = !has_sealed_order(self.operator_chain.get_orders());
         require_support("tasks", is_whole && self.tasks.keys().eq(created))?;
@@ -205,6 +205,7 @@ impl ClusterState {
             task.verify_task(
                 &consortium.to_task(id),
                 own.and_then(|own| own.tasks.get(&id)),
+                Some(&self.operator_chain),
             )?;
             // Signers sign `next_committee`, so it must have the members that the cluster has moved to.
             let successors = self
@@ -223,7 +224,13 @@ impl ClusterState {
         })
     }
 
-    fn verify_task(&self, consortium: &Consortium, own: Option<&Self>) -> Result<(), StateError> {
+    /// For a further task, `verified_chain` is that of the cluster. No encoding holds the task's own view of it.
+    fn verify_task(
+        &self,
+        consortium: &Consortium,
+        own: Option<&Self>,
+        verified_chain: Option<&OperatorChain>,
+    ) -> Result<(), StateError> {
         let mut committees = CommitteeChain::new(consortium);
         for change in self.committees.get_changes_after(0) {
             committees.extend(change.clone())?;
@@ -234,11 +241,12 @@ impl ClusterState {
         )?;
         self.verify_certificates(own)?;
         require_support("retained announcements", self.has_valid_announcements())?;
-        let (ordered_state, terms) = self.replay_orders(consortium)?;
-        require_support(
-            "operators' keys",
-            ordered_state.chain == self.operator_chain,
-        )?;
+        let (ordered_state, terms) = self.replay_orders(consortium, verified_chain.is_some())?;
+        let is_replayed = match verified_chain {
+            Some(chain) => chain.get_head() == self.operator_chain.get_head(),
+            None => ordered_state.chain == self.operator_chain,
+        };
+        require_support("operators' keys", is_replayed)?;
         require_support(
             "acceptances",
             self.list_rounds().all(Round::has_consistent_batches),
@@ -298,10 +306,11 @@ impl ClusterState {
         Ok(())
     }
 
-    /// Verifies the operators' chain, and returns its result and the terms of each round, by number.
+    /// Verifies the operators' chain unless it `is_verified`, and returns its result and the terms of each round, by number.
     fn replay_orders(
         &self,
         consortium: &Consortium,
+        is_verified: bool,
     ) -> Result<(OrderedState, BTreeMap<u64, RoundTerms>), Violation> {
         let numbers_by_head = (self.list_rounds())
             .map(|round| {
@@ -339,9 +348,18 @@ impl ClusterState {
                 terms.insert(number, round_terms);
             }
         };
-        let orders = self.operator_chain.get_orders();
-        let ordered_state =
-            OrderedState::replay_each(consortium, &self.committees, orders, record_terms)?;
+        let (chain, committees) = (&self.operator_chain, &self.committees);
+        let ordered_state = match is_verified {
+            true => OrderedState::replay_verified(
+                consortium,
+                committees,
+                (chain, usize::MAX),
+                record_terms,
+            ),
+            false => {
+                OrderedState::replay_each(consortium, committees, chain.get_orders(), record_terms)?
+            }
+        };
         Ok((ordered_state, terms))
     }
 
@@ -517,11 +535,10 @@ impl ClusterState {
         round.announcement.verify_signatures(&round.committee)?;
         let mut folds = round.checked_fold.iter();
         require_support("fold", folds.all(|signed| round.verify_fold(signed)))?;
-        let orders = self.operator_chain.get_orders();
-        let Some(orders) = RoundOrders::verify(
+        let Some(orders) = RoundOrders::from_verified(
             consortium,
             &self.committees,
-            orders,
+            &ordered_state.chain,
             &self.certificates,
             announcement,
         )?

@@ -167,6 +167,10 @@ impl Signed<Order> {
                 Some(operation.clone())
             }
             ((None, operation), Some(_)) if operation.is_for_one_task() => {
+                // All further tasks share one copy.
+                if self.statement.signed_operation.is_some() {
+                    return self;
+                }
                 Some(Operation::Sealed(SealedOperation::default()))
             }
             _ => None,
@@ -186,18 +190,29 @@ impl Signed<Order> {
 impl OperatorChain {
     /// Returns this chain as `task` sees it, where `None` is the default task.
     pub fn to_view(&self, task: Option<TaskId>) -> Self {
-        let orders = self.orders.iter().map(|order| order.clone().to_view(task));
-        Self {
+        self.to_shared_view(task, None)
+    }
+
+    /// Does the same as [`Self::to_view`]. `sibling` is a further task's view of this chain, with which the result
+    /// shares the orders of the default task.
+    pub(super) fn to_shared_view(&self, task: Option<TaskId>, sibling: Option<&Self>) -> Self {
+        let orders = self.orders.iter().enumerate().map(|(index, order)| {
+            let shared = (sibling.and_then(|it| it.orders.get(index)))
+                .filter(|it| matches!(it.statement.operation, Operation::Sealed(_)));
+            shared.unwrap_or(order).clone().to_view(task)
+        });
+        let view = Self {
             task,
             orders: orders.collect(),
             ..self.clone()
-        }
+        };
+        view.rebuild_index()
     }
 
     /// Returns the task whose view this is, unless that is the default one.
     pub fn find_task(&self) -> Option<&NamedTask> {
-        let id = self.task?;
-        self.list_tasks().find(|task| task.id == id)
+        let creation = self.orders.get(self.index.creation?)?;
+        creation.statement.find_created_task()
     }
 
     /// Lists the tasks that these orders have created, oldest first.
@@ -223,8 +238,7 @@ impl OperatorChain {
 
     /// Returns whether an order has finished the task whose view this is.
     pub fn is_task_finished(&self) -> bool {
-        self.task.is_some()
-            && (self.orders.iter()).any(|order| order.statement.operation == Operation::FinishTask)
+        self.task.is_some() && self.index.is_finished
     }
 
     /// Returns the orders for a member of the task whose view this is. The operations on other tasks are sealed.

@@ -6,8 +6,8 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use super::{
-    Changes, ClusterState, Command, Exclusions, Operation, OperationError, Roster, TaskOperation,
-    operate::OrderRules,
+    Changes, ClusterState, Command, Exclusions, Operation, OperationError, OperatorChain, Roster,
+    TaskOperation, operate::OrderRules,
 };
 use crate::{
     CoordinatorId, DEFAULT_TASK_NAME, Digest, MAX_TASK_COUNT, NamedTask, RoundSettings, TaskId,
@@ -91,6 +91,12 @@ impl ClusterState {
         }
     }
 
+    /// Returns the orders as the further `task` sees them.
+    pub(super) fn derive_task_chain(&self, task: TaskId) -> OperatorChain {
+        let sibling = self.tasks.values().next().map(|it| &it.operator_chain);
+        self.operator_chain.to_shared_view(Some(task), sibling)
+    }
+
     /// Returns the state of `task` before the order that creates it.
     pub(super) fn create_task(&self, task: TaskId) -> Self {
         // A replay of the task's view knows only those revoked keys that an order lists.
@@ -113,7 +119,7 @@ impl ClusterState {
                 exclusions,
             }),
             registry: self.registry.clone(),
-            operator_chain: self.operator_chain.to_view(Some(task)),
+            operator_chain: self.derive_task_chain(task),
             settings: RoundSettings::create_initial(),
             round_limit: Some(0),
             model: None,
@@ -129,9 +135,11 @@ impl ClusterState {
 
     /// Gives the further tasks of a decoded state what the encoding holds only once.
     pub(crate) fn link_tasks(mut self) -> Self {
+        let mut sibling = None;
         for (&id, task) in &mut self.tasks {
             task.registry = self.registry.clone();
-            task.operator_chain = self.operator_chain.to_view(Some(id));
+            task.operator_chain = self.operator_chain.to_shared_view(Some(id), sibling);
+            sibling = Some(&task.operator_chain);
         }
         self.share_exclusions();
         self

@@ -89,15 +89,8 @@ impl ReceiptBatch {
 impl ClusterState {
     /// Does the same as [`Self::to_transcript`], with the statements of every task.
     pub fn to_cluster_transcript(&self, with_receipts: bool) -> Transcript {
-        let describe_task = |(&id, task): (&TaskId, &Self)| {
-            (
-                id,
-                Transcript {
-                    orders: Vec::new(),
-                    ..task.to_transcript(with_receipts)
-                },
-            )
-        };
+        let describe_task =
+            |(&id, task): (&TaskId, &Self)| (id, task.to_transcript_without_orders(with_receipts));
         Transcript {
             tasks: self.tasks.iter().map(describe_task).collect(),
             ..self.to_transcript(with_receipts)
@@ -106,11 +99,18 @@ impl ClusterState {
 
     /// Returns the signed statements of this state's own task, without the batches unless `with_receipts`.
     pub fn to_transcript(&self, with_receipts: bool) -> Transcript {
+        Transcript {
+            orders: self.operator_chain.get_orders().to_vec(),
+            ..self.to_transcript_without_orders(with_receipts)
+        }
+    }
+
+    fn to_transcript_without_orders(&self, with_receipts: bool) -> Transcript {
         let rounds = self.list_rounds().filter(|_| with_receipts);
         Transcript {
             committee_changes: self.committees.get_changes_after(0).to_vec(),
             certificates: self.certificates.clone(),
-            orders: self.operator_chain.get_orders().to_vec(),
+            orders: Vec::new(),
             announcements: self.list_announcements().cloned().collect(),
             batches: rounds.flat_map(list_receipt_batches).collect(),
             tasks: BTreeMap::new(),
@@ -121,60 +121,80 @@ impl ClusterState {
     /// change of the committee, and no outcome but receipts.
     pub fn restore(consortium: &Consortium, transcripts: &[&Transcript]) -> Self {
         let mut state =
-            Self::restore_task(consortium, transcripts, |orders| !has_sealed_order(orders));
+            Self::restore_own_task(consortium, transcripts, |orders| !has_sealed_order(orders));
         let ids = Vec::from_iter(state.operator_chain.list_tasks().map(|task| task.id));
-        for id in ids {
-            let shared = Transcript {
-                committee_changes: state.committees.to_task(id).changes,
-                orders: state.operator_chain.get_orders().to_vec(),
+        state.restore_further_tasks(consortium, &ids, transcripts);
+        state
+    }
+
+    /// Restores the further tasks with `ids` from `transcripts`, under the verified orders of this restored state.
+    pub(crate) fn restore_further_tasks(
+        &mut self,
+        consortium: &Consortium,
+        ids: &[TaskId],
+        transcripts: &[&Transcript],
+    ) {
+        for &id in ids {
+            let inherited = Transcript {
+                committee_changes: self.committees.to_task(id).changes,
                 ..Transcript::default()
             };
             let own = transcripts.iter().filter_map(|it| it.tasks.get(&id));
+            let (transcripts, consortium) = (
+                Vec::from_iter(own.chain([&inherited])),
+                consortium.to_task(id),
+            );
+            let committees = restore_committees(&consortium, &transcripts);
+            let mut settings = create_settings_map(&transcripts);
+            let ordered_state = OrderedState::replay_verified(
+                &consortium,
+                &committees,
+                (&self.derive_task_chain(id), usize::MAX),
+                |it| record_settings(&mut settings, it),
+            );
             let task = Self::restore_task(
-                &consortium.to_task(id),
-                &Vec::from_iter(own.chain([&shared])),
-                |orders| orders == shared.orders,
+                &consortium,
+                committees,
+                (ordered_state, settings),
+                &transcripts,
             );
-            state.tasks.insert(
-                id,
-                Self {
-                    operations: Vec::new(),
-                    ..task
-                },
-            );
+            self.tasks.insert(id, task);
         }
-        state.share_exclusions();
-        state.advance_tasks(&mut Default::default());
-        state
+        self.share_exclusions();
+        self.advance_tasks(&mut Default::default());
     }
 
     /// Does the same as [`Self::restore`] for the task of `consortium` alone, from a member's `transcripts`, in
     /// which the orders of other tasks may be sealed.
     pub fn restore_view(consortium: &Consortium, transcripts: &[&Transcript]) -> Self {
-        Self::restore_task(consortium, transcripts, |_| true)
+        Self::restore_own_task(consortium, transcripts, |_| true)
     }
 
-    fn restore_task(
+    fn restore_own_task(
         consortium: &Consortium,
         transcripts: &[&Transcript],
         is_eligible: impl Fn(&[Arc<Signed<Order>>]) -> bool,
     ) -> Self {
-        let changes = transcripts
-            .iter()
-            .flat_map(|it| it.committee_changes.clone());
-        let changes = changes.sorted_by_key(|change| change.statement.version);
-        let committees = CommitteeChain::new(consortium).with_changes(changes.as_slice());
-        let (ordered_state, settings_by_head) =
-            select_chain(consortium, &committees, transcripts, is_eligible);
-        let orders = ordered_state.chain.get_orders().iter();
+        let committees = restore_committees(consortium, transcripts);
+        let replayed = select_chain(consortium, &committees, transcripts, is_eligible);
+        let mut state = Self::restore_task(consortium, committees, replayed, transcripts);
+        let orders = state.operator_chain.get_orders().iter();
+        state.operations =
+            Vec::from_iter(orders.map(|order| OperationRecord::new(order, None).into()));
+        state
+    }
+
+    fn restore_task(
+        consortium: &Consortium,
+        committees: CommitteeChain,
+        (ordered_state, settings_by_head): (OrderedState, SettingsByHead),
+        transcripts: &[&Transcript],
+    ) -> Self {
         let mut state = Self {
             certificates: link_certificates(&committees, transcripts),
             committees,
             roster: Arc::new(ordered_state.roster),
             registry: Arc::new(ordered_state.registry),
-            operations: Vec::from_iter(
-                orders.map(|order| OperationRecord::new(order, None).into()),
-            ),
             operator_chain: ordered_state.chain,
             settings: ordered_state.settings,
             ..Self::new(consortium)
@@ -232,7 +252,9 @@ impl ClusterState {
         let batches = (transcripts.iter().flat_map(|it| &it.batches))
             .into_group_map_by(|batch| batch.endorsed.statement.round);
         let rounds = announcements.iter().rev().filter_map(|&announcement| {
-            let settings = settings_by_head.get(&announcement.statement.operator_chain)?;
+            let settings = settings_by_head
+                .get(&announcement.statement.operator_chain)?
+                .as_ref()?;
             let batches = batches.get(&announcement.statement.round);
             self.restore_round(announcement, settings, batches.map_or(&[], Vec::as_slice))
         });
@@ -321,7 +343,31 @@ fn list_receipt_batches(round: &Round) -> impl Iterator<Item = ReceiptBatch> {
 }
 
 /// The settings and the number of banks of a round, by the head that its announcement names. Version 1 names none.
-type SettingsByHead = BTreeMap<Option<Digest>, (RoundSettings, u32)>;
+type SettingsByHead = BTreeMap<Option<Digest>, Option<(RoundSettings, u32)>>;
+
+/// Returns an empty entry for each head that an announcement in `transcripts` names.
+fn create_settings_map(transcripts: &[&Transcript]) -> SettingsByHead {
+    let announcements = transcripts.iter().flat_map(|it| &it.announcements);
+    (announcements.map(|signed| (signed.statement.operator_chain, None))).collect()
+}
+
+/// Fills the entries of `settings` for the head of `ordered_state`.
+fn record_settings(settings: &mut SettingsByHead, ordered_state: &OrderedState) {
+    let bank_count = ordered_state.roster.banks.len() as u32;
+    for head in [None, Some(ordered_state.chain.get_head())] {
+        if let Some(entry) = settings.get_mut(&head) {
+            entry.get_or_insert_with(|| (ordered_state.settings.clone(), bank_count));
+        }
+    }
+}
+
+fn restore_committees(consortium: &Consortium, transcripts: &[&Transcript]) -> CommitteeChain {
+    let changes = (transcripts
+        .iter()
+        .flat_map(|it| it.committee_changes.clone()))
+    .sorted_by_key(|change| change.statement.version);
+    CommitteeChain::new(consortium).with_changes(changes.as_slice())
+}
 
 /// Replays the valid chain that majority-signed statements have built on. Among those, it takes the one
 /// that most transcripts follow at each fork: a confirmed order is held by a majority, so it wins against any
@@ -345,19 +391,10 @@ fn select_chain(
         (built_on_count, Vec::from_iter(holder_counts))
     });
     let replay = |orders| {
-        let mut settings = SettingsByHead::new();
-        let record_settings = |ordered_state: &OrderedState| {
-            for head in [None, Some(ordered_state.chain.get_head())] {
-                (settings.entry(head)).or_insert_with(|| {
-                    (
-                        ordered_state.settings.clone(),
-                        ordered_state.roster.banks.len() as u32,
-                    )
-                });
-            }
-        };
+        let mut settings = create_settings_map(transcripts);
+        let record = |ordered_state: &OrderedState| record_settings(&mut settings, ordered_state);
         let ordered_state =
-            OrderedState::replay_each(consortium, committees, orders, record_settings).ok()?;
+            OrderedState::replay_each(consortium, committees, orders, record).ok()?;
         Some((ordered_state, settings))
     };
     (chains.into_iter().rev().find_map(replay)).expect("an empty chain is valid")

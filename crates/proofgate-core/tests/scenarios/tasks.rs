@@ -119,26 +119,18 @@ fn signer_of_a_task_signs_no_round_without_an_order_of_the_default_record() {
     let create = |record| {
         create_signer(CoordinatorId(3), &consortium, Record::default()).with_order_record(record)
     };
-    let record_orders = |record, state: &ClusterState| {
-        let mut signer = create(record);
-        signer.follow_orders(state).unwrap();
-        signer.get_order_record().unwrap().clone()
-    };
-    let own = record_orders(None, &stale.state.tasks[&task.id]);
-    let default = record_orders(None, &confirmed.state);
-    assert_eq!(default.inherit_orders(&own), None);
-    let inherited = Arc::new(own.inherit_orders(&default).unwrap());
+    let [earlier, latest] = [&stale, &confirmed]
+        .map(|cluster| Arc::new(OrderRecord::default().extend(&cluster.state).unwrap()));
     let is_signed = |record: &Arc<OrderRecord>, cluster: &Cluster| {
         let unsynced = create(Some(record.clone())).sign_logged(&cluster.state.tasks[&task.id]);
         let Ok(output) = unsynced.sync(|_| Ok::<_, std::convert::Infallible>(()));
         !output.signatures.is_empty()
     };
     stale.run_task(task.id, Cluster::offer_keys);
-    assert!(is_signed(&own, &stale) && !is_signed(&inherited, &stale));
-    // Once the signer has applied the order, no later round may omit it.
-    let applied = record_orders(Some(inherited.clone()), &confirmed.state.tasks[&task.id]);
+    assert!(is_signed(&earlier, &stale) && !is_signed(&latest, &stale));
+    // The leader logs the order after the round has opened.
     stale.apply(confirmed.log.last().unwrap().clone());
-    assert!(is_signed(&inherited, &stale) && !is_signed(&applied, &stale));
+    assert!(is_signed(&earlier, &stale) && !is_signed(&latest, &stale));
 }
 
 /// A lying leader delivers the order in a snapshot, where no check of the log refuses it.

@@ -24,8 +24,10 @@ use proofgate_core::{
     eviction::{MemberState, Responder},
     protobuf::Message,
     retention::REQUIRED_WITNESS_COUNT,
-    signer::{OrderRecord, Report, SealProgress, SignedSettlement},
-    state::{ClusterState, Exclusions, Restart, RestartOrder, Transcript},
+    signer::{Eviction, OrderRecord, Report, SealProgress, SignedSettlement},
+    state::{
+        Approvals, ClusterState, Exclusions, OperatorChain, Restart, RestartOrder, Transcript,
+    },
     timeouts::{CALL_TIMEOUT, NODE_LOST_TIMEOUT, SEAL_LIMIT_TIMEOUT},
 };
 use proofgate_proto::{
@@ -78,6 +80,10 @@ pub(super) struct Evictor {
     exclusions: Exclusions,
     /// The order record at the start and its revocations, if the applied state then lacked one of its orders.
     recorded_exclusions: Option<(Arc<OrderRecord>, Exclusions)>,
+    /// The latest eviction that was checked during this suspension, and the latest verified chain of a resolution. The
+    /// requests for further tasks need not repeat their orders.
+    checked_eviction: parking_lot::Mutex<Option<Signed<Eviction>>>,
+    verified_chain: parking_lot::Mutex<Option<Arc<OperatorChain>>>,
     seal_limit_renewed: Notify,
     /// Held from a change of the files until the process restarts.
     transition: Mutex<()>,
@@ -228,6 +234,8 @@ impl Evictor {
             restart,
             exclusions,
             recorded_exclusions,
+            checked_eviction: Default::default(),
+            verified_chain: Default::default(),
             seal_limit_renewed: Notify::new(),
             transition: Mutex::default(),
             must_restart: Notify::new(),
@@ -384,15 +392,7 @@ impl Evictor {
         .map_err(|error| Status::invalid_argument(error.to_string()))?;
         let freeze = async move {
             let (_exclusive, eviction) = (self.transition.lock().await, order.statement.clone());
-            let checked = self.run_responder(move |it, _| {
-                it.check_freeze(&order, &transcript, approvals.as_ref())
-            });
-            if !(checked.await)
-                .map_err(|violation| Status::invalid_argument(violation.to_string()))?
-            {
-                let message = "it has restarted meanwhile; run the command again";
-                return Err(Status::failed_precondition(message));
-            }
+            self.check_freeze(order, transcript, approvals).await?;
             let freeze = async |task, signer: LocalSigner| {
                 (signer.commit_step(|signer, _| signer.freeze(&eviction.to_task(task)))).await
             };
@@ -413,15 +413,48 @@ impl Evictor {
         tokio::spawn(freeze).await.map_err(to_retry)?
     }
 
+    async fn check_freeze(
+        self: &Arc<Self>,
+        order: Signed<Eviction>,
+        transcript: Transcript,
+        approvals: Option<Approvals>,
+    ) -> Result<(), Status> {
+        if self.checked_eviction.lock().as_ref() == Some(&order) {
+            return Ok(());
+        }
+        let checked = order.clone();
+        let check = self
+            .run_responder(move |it, _| it.check_freeze(&order, &transcript, approvals.as_ref()));
+        if !(check.await).map_err(|violation| Status::invalid_argument(violation.to_string()))? {
+            let message = "it has restarted meanwhile; run the command again";
+            return Err(Status::failed_precondition(message));
+        }
+        // Only then does the state stay the same.
+        *self.checked_eviction.lock() = self.is_suspended.then_some(checked);
+        Ok(())
+    }
+
     async fn resolve_round(
         self: Arc<Self>,
         _: Peer,
-        Resolve(resolution, task): Resolve,
+        Resolve(resolution, task, head): Resolve,
     ) -> Result<SignedSettlement, Status> {
-        let settlement = (self
-            .signers
-            .get_signer(task)?
-            .commit_step(|signer, _| signer.resolve(&resolution)))
+        let signer = self.signers.get_signer(task)?;
+        let known = (self.verified_chain.lock().clone()).filter(|it| Some(it.get_head()) == head);
+        let chain = match known {
+            Some(chain) => chain,
+            None if head.is_some() => {
+                let message = "it lacks the orders of the resolution";
+                return Err(Status::failed_precondition(message));
+            }
+            None => {
+                let consortium = &signer.get_node().consortium;
+                let chain = Arc::new(signer.run_step(|_, _| resolution.verify_orders(consortium))?);
+                self.verified_chain.lock().insert(chain).clone()
+            }
+        };
+        let settlement = (signer
+            .commit_step(|signer, _| signer.resolve_with_chain(&resolution, &chain)))
         .await?;
         failpoint::trigger("eviction_resolved");
         Ok(settlement)

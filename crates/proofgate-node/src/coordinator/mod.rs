@@ -30,6 +30,8 @@ mod model_orders;
 mod model_parts;
 mod operator_api;
 mod order_file;
+mod order_file_v1;
+mod order_log;
 mod participant_file;
 mod promotions;
 mod proof_copies;

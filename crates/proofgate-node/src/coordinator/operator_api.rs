@@ -111,7 +111,6 @@ async fn find_order(
         .default
         .confirm_orders(committee_version)
         .await?;
-    api.signers.record_orders().await?;
     Ok(is_applied && !crate::failpoint::trigger("find_order"))
 }
 

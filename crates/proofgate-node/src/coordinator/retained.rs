@@ -10,9 +10,9 @@ use proofgate_core::{
 use proofgate_proto::operator::{GetRetained, Retained};
 use proofgate_transport::{Peer, Status};
 
-use super::{operator_api::OperatorApi, order_file::OrderFile};
+use super::{operator_api::OperatorApi, signing::LocalSigner};
 use crate::{
-    node::{Node, run_blocking},
+    node::run_blocking,
     raft::{AppliedState, Replica},
 };
 
@@ -34,7 +34,7 @@ pub(super) async fn get_retained(
     _: GetRetained,
 ) -> Result<Retained, Status> {
     let blobs = api.blobs.clone();
-    let mut retained = describe_retained(&api.node, &api.applied, &peer, move |blob| {
+    let mut retained = describe_retained(&api.signers.default, &api.applied, &peer, move |blob| {
         blobs.has_blob(blob)
     })
     .await;
@@ -67,14 +67,12 @@ pub(super) async fn get_retained(
 }
 
 pub(super) async fn describe_retained(
-    node: &Arc<Node>,
+    signer: &LocalSigner,
     applied: &AppliedState,
     peer: &Peer,
     has_blob: impl Fn(BlobRef) -> bool + Send + 'static,
 ) -> Retained {
-    let node = node.clone();
-    let read_record = move || OrderFile::open(&node, false).ok()?.get_stored();
-    let order_record = run_blocking(read_record).await;
+    let order_record = signer.summarize_record().order_record;
     let (mut transcript, tasks, public_blobs, restorable) = {
         let state = applied.read();
         let mut transcript = state.to_transcript(false);

@@ -22,8 +22,8 @@ use tracing::{instrument::WithSubscriber, subscriber::NoSubscriber};
 use super::{
     eviction::{SUSPENSION_FILE_NAME, decode_suspended_state},
     model_parts::TrainedFile,
-    order_file::RECORD_FILE_NAME,
-    order_file::{ORDER_FILE_NAME, decode_order_record},
+    order_file::{ORDER_FILE_NAME, RECORD_FILE_NAME},
+    order_log::salvage_orders,
     step_record::StepRecord,
 };
 use crate::held_rounds;
@@ -121,13 +121,10 @@ impl SalvagedFiles {
                 let restart = decode_restart(skip_checksum(read_readable_blocks(path)?))?;
                 ClusterState::decode(restart.state)?.to_cluster_transcript(false)
             }
-            ORDER_FILE_NAME => {
-                let record = decode_order_record(&skip_checksum(read_readable_blocks(path)?))?;
-                Transcript {
-                    orders: record.get_orders().to_vec(),
-                    ..Transcript::default()
-                }
-            }
+            ORDER_FILE_NAME => Transcript {
+                orders: salvage_orders(&read_readable_blocks(path)?)?,
+                ..Transcript::default()
+            },
             RECORD_FILE_NAME => Record::decode(&read_readable_blocks(path)?)?.to_transcript(),
             _ if path
                 .parent()

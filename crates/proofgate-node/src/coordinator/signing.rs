@@ -20,7 +20,7 @@ use proofgate_core::{
     Committee, CoordinatorId, Principal, PublicKey, Signed, TaskId,
     closing::RoundPacer,
     recovery::SealHistory,
-    signer::{Denial, OrderRecord, Record, RecordSummary, Signer, SignerKeys, SubsetKey, Unsynced},
+    signer::{Denial, Record, RecordSummary, Signer, SignerKeys, SubsetKey, Unsynced},
     state::{CheckedFold, ClusterState, Subject},
     timeouts::RETRY_DELAY,
 };
@@ -86,7 +86,8 @@ pub(super) struct StoredSigner {
     signer: Mutex<Signer>,
     wrapping_key: PublicKey,
     file: File,
-    order_file: OrderFile,
+    /// All tasks share it.
+    order_file: Arc<OrderFile>,
     /// The latest durable revision. What was read at the start may be only in the page cache.
     synced_revision: Mutex<Option<u64>>,
     /// Held until a write of the record has ended, so that a hung disk blocks one thread.
@@ -105,10 +106,20 @@ pub(super) struct StoredSigner {
 impl StoredSigner {
     /// Loads the keys and the record, which it creates at the first start with a key.
     pub fn open(node: &Node) -> anyhow::Result<Self> {
+        Self::open_with(node, |is_new_key| {
+            Ok(OrderFile::open(node, is_new_key)?.into())
+        })
+    }
+
+    /// Does the same as [`Self::open`]. `open_orders` gets whether the key has never had a record.
+    fn open_with(
+        node: &Node,
+        open_orders: impl FnOnce(bool) -> anyhow::Result<Arc<OrderFile>>,
+    ) -> anyhow::Result<Self> {
         let directory = &node.config.identity_directory;
         let (key_path, path) = (
             directory.join(KEY_FILE_NAME),
-            get_record_path(node, RECORD_FILE_NAME, node.consortium.task),
+            get_record_path(node, node.consortium.task),
         );
         let (wrapping_key, has_record) = read_key(&key_path)?;
         let advice = format!(
@@ -121,7 +132,7 @@ impl StoredSigner {
             write_durably(&path, &[&Record::default().encode()])
                 .with_context(|| format!("cannot write {}", path.display()))?;
         }
-        let order_file = OrderFile::open(node, !has_record)?;
+        let order_file = open_orders(!has_record)?;
         if !has_record {
             write_key(&key_path, RECORDED_KEY_PREFIX, &wrapping_key)?;
         }
@@ -136,8 +147,7 @@ impl StoredSigner {
         };
         let wrapping_key = PublicKey(keys.wrapping_key.get_public_key());
         let (stored_round, task_count) = (record.first_unsealed_round, record.task_count);
-        let signer =
-            Signer::new(keys, &node.consortium, record).with_order_record(order_file.get_stored());
+        let signer = Signer::new(keys, &node.consortium, record);
         let charter_round = node.consortium.get_charter().map(|it| it.first_round);
         let seals = SealHistory::new(stored_round, signer.get_seal_state(), charter_round);
         Ok(Self {
@@ -160,7 +170,10 @@ impl StoredSigner {
     }
 
     pub fn summarize_record(&self) -> RecordSummary {
-        self.signer.lock().summarize_record()
+        self.run_step(|signer| {
+            signer.set_order_record(self.order_file.get_latest());
+            signer.summarize_record()
+        })
     }
 
     /// Runs `step`, and notes a seal that it has signed.
@@ -177,17 +190,12 @@ impl StoredSigner {
         (self.seals.lock()).has_left_unsealed(round, signer.get_seal_state().0)
     }
 
-    fn find_unsynced_orders(&self) -> Option<Arc<OrderRecord>> {
-        let record = self.signer.lock().get_order_record().cloned();
-        record.filter(|record| !self.order_file.is_stored(record))
-    }
-
     /// Creates the empty records of those of `tasks` that have never had any. The caller has the write turn of the default task.
     fn create_task_records(&self, node: &Node, tasks: &[TaskId]) -> io::Result<()> {
         let (orders, stored_count) = (self.order_file.get_stored(), self.task_count.load(Relaxed));
         let task_count = create_task_records(node, tasks, orders.as_deref(), stored_count)?;
         if task_count > stored_count {
-            let bytes = fs::read(get_record_path(node, RECORD_FILE_NAME, None))?;
+            let bytes = fs::read(get_record_path(node, None))?;
             let mut record = Record::decode(&bytes).map_err(io::Error::other)?;
             record.task_count = task_count;
             self.write_record(&record)?;
@@ -221,6 +229,8 @@ impl StoredSigner {
 #[derive(Clone)]
 pub(super) struct LocalSigner {
     stored: Arc<StoredSigner>,
+    /// The signer of the default task, under whose write turn the order record is stored.
+    default: Arc<StoredSigner>,
     node: Arc<Node>,
     applied: Arc<AppliedState>,
     /// The log behind `applied`; `None` while the coordinator is suspended.
@@ -233,8 +243,10 @@ pub(super) struct LocalSigner {
 
 impl LocalSigner {
     pub fn new(stored: StoredSigner, node: Arc<Node>, applied: Arc<AppliedState>) -> Self {
+        let stored = Arc::new(stored);
         Self {
-            stored: Arc::new(stored),
+            default: stored.clone(),
+            stored,
             requester: node.principal,
             node,
             applied,
@@ -248,6 +260,14 @@ impl LocalSigner {
         Self {
             replica: Some(replica.clone()),
             ..Self::new(stored, node, replica.applied.clone())
+        }
+    }
+
+    /// Returns this signer of a further task, which stores the orders through `default`.
+    pub fn attach_to(self, default: &Self) -> Self {
+        Self {
+            default: default.stored.clone(),
+            ..self
         }
     }
 
@@ -287,7 +307,15 @@ impl LocalSigner {
         &self,
         step: impl FnOnce(&mut Signer, &ClusterState) -> Result<T, Denial>,
     ) -> Result<T, Status> {
-        let output = (self.stored).run_step(|signer| step(signer, &self.applied.read()));
+        let output = self.stored.run_step(|signer| {
+            let (cluster, order_file) = (self.applied.read_cluster(), &self.stored.order_file);
+            // A suspended coordinator applies no order.
+            if self.replica.is_some() {
+                order_file.follow_orders(&cluster);
+            }
+            signer.set_order_record(order_file.get_latest());
+            step(signer, self.applied.select_task(&cluster))
+        });
         output.map_err(|denial| self.report_denial(denial))
     }
 
@@ -337,8 +365,8 @@ impl LocalSigner {
             match self.record_orders().await {
                 Ok(()) => {
                     recorded_head = Some(head);
-                    let (stored, node) = (self.stored.clone(), self.node.clone());
-                    run_blocking(move || stored.order_file.copy_to_data_directory(&node)).await;
+                    let order_file = self.stored.order_file.clone();
+                    run_blocking(move || order_file.copy_to_data_directory()).await;
                 }
                 Err(_) => sleep(RETRY_DELAY).await,
             }
@@ -346,19 +374,17 @@ impl LocalSigner {
     }
 
     async fn sync_orders(&self) -> Result<(), Status> {
-        let stored = self.stored.clone();
-        if stored.find_unsynced_orders().is_none() {
+        let stored = self.default.clone();
+        if stored.order_file.find_unsynced().is_none() {
             return Ok(());
         }
         let turn = stored.write_turn.clone().lock_owned().await;
         let node = self.node.clone();
         let sync = move || {
-            let (_turn, Some(record)) = (turn, stored.find_unsynced_orders()) else {
+            let (_turn, Some(record)) = (turn, stored.order_file.find_unsynced()) else {
                 return Ok(());
             };
-            if node.consortium.task.is_none() {
-                stored.create_task_records(&node, &Vec::from_iter(record.list_tasks()))?;
-            }
+            stored.create_task_records(&node, &Vec::from_iter(record.list_tasks()))?;
             stored.order_file.store_record(record)
         };
         (run_blocking(sync).await).map_err(|error| self.report_write_error(ORDER_FILE_NAME, error))
@@ -374,15 +400,7 @@ impl LocalSigner {
             let _turn = turn;
             (stored.create_task_records(&node, &[node.consortium.get_task_id()]))
                 .context("cannot create the signer's records")?;
-            let mut task = StoredSigner::open(&node)?;
-            let own = task.order_file.get_stored().unwrap_or_default();
-            if let Some(record) =
-                (stored.order_file.get_stored()).and_then(|it| own.inherit_orders(&it))
-            {
-                let signer = task.signer.into_inner();
-                task.signer = signer.with_order_record(Some(record.into())).into();
-            }
-            Ok(task)
+            StoredSigner::open_with(&node, |_| Ok(stored.order_file.clone()))
         })
         .await
     }
@@ -392,7 +410,7 @@ impl LocalSigner {
         _: Peer,
         _: RewriteOrderRecord,
     ) -> Result<(), Status> {
-        let stored = self.stored.clone();
+        let stored = self.default.clone();
         let turn = stored.write_turn.clone().lock_owned().await;
         let rewrite = move || {
             let _turn = turn;

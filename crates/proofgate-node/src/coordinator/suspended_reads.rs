@@ -17,7 +17,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     access::AccessGuard, blob_files::BlobFiles, promotions::is_withheld,
-    retained::describe_retained, task_signers::TaskSigners,
+    retained::describe_retained, signing::LocalSigner, task_signers::TaskSigners,
 };
 use crate::{
     ingest::open_stored_bodies,
@@ -31,6 +31,8 @@ const MAX_PROOF_READERS: usize = 4;
 
 struct SuspendedReads {
     node: Arc<Node>,
+    /// The signer of the default task.
+    signer: LocalSigner,
     applied: Arc<AppliedState>,
     files: Arc<BlobFiles>,
     proofs: Arc<ProofStore>,
@@ -46,7 +48,8 @@ pub(super) async fn open_suspended_tasks(
     let (routers, store) = (TaskRouters::default(), open_stored_bodies(node)?);
     let add_task = async |node: &Arc<Node>, applied: &Arc<AppliedState>| {
         let proofs = store.open_proofs(node.consortium.get_task_id());
-        let router = SuspendedReads::open(node, applied, proofs)?.add_routes(Router::new());
+        let router = SuspendedReads::open(node, &signers.default, applied, proofs)?
+            .add_routes(Router::new());
         let guard = AccessGuard {
             applied: applied.clone(),
             committees: node.consortium.to_chain()?,
@@ -84,6 +87,7 @@ pub(super) async fn open_suspended_tasks(
 impl SuspendedReads {
     fn open(
         node: &Arc<Node>,
+        signer: &LocalSigner,
         applied: &Arc<AppliedState>,
         proofs: Arc<ProofStore>,
     ) -> anyhow::Result<Arc<Self>> {
@@ -91,6 +95,7 @@ impl SuspendedReads {
         let raise_alarm = move |message| monitor.raise_alarm("corrupt_blob", message);
         Ok(Arc::new(Self {
             node: node.clone(),
+            signer: signer.clone(),
             applied: applied.clone(),
             files: BlobFiles::open(&node.config.data_directory, raise_alarm)?,
             proofs,
@@ -117,7 +122,7 @@ impl SuspendedReads {
     async fn get_retained(self: Arc<Self>, peer: Peer, _: GetRetained) -> Result<Retained, Status> {
         let files = self.files.clone();
         Ok(
-            describe_retained(&self.node, &self.applied, &peer, move |blob| {
+            describe_retained(&self.signer, &self.applied, &peer, move |blob| {
                 files.has_blob(blob.hash)
             })
             .await,

@@ -254,7 +254,9 @@ impl SharedComponents {
         tasks.spawn(task.proofs.clone().maintain_proofs());
         tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
         tasks.spawn(retained::sync_certificates(replica.clone()));
-        tasks.spawn(signer.clone().follow_orders());
+        if node.consortium.task.is_none() {
+            tasks.spawn(signer.clone().follow_orders());
+        }
         tasks.spawn(history.clone().record_rounds());
         tasks.spawn(claim_review::review_claims(
             key_holder,

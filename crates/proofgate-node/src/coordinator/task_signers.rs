@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use proofgate_core::{
     BlobRef, Participants, TaskId,
@@ -94,18 +93,10 @@ impl TaskSigners {
                 let applied = self.applied.find_task(task).unwrap_or_else(create_empty);
                 LocalSigner::new(stored, node, applied)
             }
-        };
+        }
+        .attach_to(&self.default);
         self.further.lock().insert(task, signer.clone());
         Ok(signer)
-    }
-
-    /// Returns once the signer of each task has recorded every applied order. It then signs no round without them.
-    pub async fn record_orders(&self) -> Result<(), Status> {
-        // One that is not open yet inherits the orders of the default one.
-        let signers = self.list_signers();
-        try_join_all(signers.iter().map(|(_, signer)| signer.record_orders()))
-            .await
-            .map(drop)
     }
 }
 

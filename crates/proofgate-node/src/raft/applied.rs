@@ -140,7 +140,8 @@ impl AppliedState {
         self.state.read()
     }
 
-    fn select_task<'a>(&self, cluster: &'a ClusterState) -> &'a ClusterState {
+    /// Returns the state of this task within that of the `cluster`.
+    pub fn select_task<'a>(&self, cluster: &'a ClusterState) -> &'a ClusterState {
         match self.is_default_task {
             true => cluster,
             false => (cluster.tasks.get(&self.task)).expect("no snapshot drops an applied order"),

@@ -94,16 +94,10 @@ impl Node {
         Some(())
     }
 
-    /// Does what a coordinator does when it opens the signer of a further task. `cluster` is that of the default task.
-    pub fn inherit_orders(&mut self, cluster: &Self) {
-        let records = self
-            .order_record
-            .as_ref()
-            .zip(cluster.order_record.as_ref());
-        if let Some(record) = records.and_then(|(own, cluster)| own.inherit_orders(cluster)) {
-            self.order_record = Some(record.into());
-        }
-        self.crash();
+    /// Gives the signer of a further task the order record of its coordinator. `cluster` is the signer of the default task.
+    pub fn share_order_record(&mut self, cluster: &Self) {
+        self.order_record = cluster.order_record.clone();
+        self.signer.set_order_record(self.order_record.clone());
     }
 
     /// Leaves the signer without an order record, as after an upgrade from release 0.3 or damage to its file.

@@ -35,11 +35,8 @@ impl Run {
             for (index, replica) in self.replicas.iter().enumerate() {
                 let empty = || ClusterState::new(&task.replicas[index].consortium);
                 let state = replica.state.tasks.get(id).cloned().unwrap_or_else(empty);
-                let has_task = |state: &ClusterState| state.operator_chain.find_task().is_some();
-                if has_task(&state) && !has_task(&task.replicas[index].state) {
-                    task.world.nodes[index].inherit_orders(&self.world.nodes[index]);
-                }
-                task.world.nodes[index].record_orders(&state);
+                self.world.nodes[index].record_orders(&replica.state);
+                task.world.nodes[index].share_order_record(&self.world.nodes[index]);
                 task.record_headers(&state);
                 task.replicas[index].state = state;
                 task.replicas[index].is_suspended = replica.is_suspended;
