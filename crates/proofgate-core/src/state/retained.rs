@@ -7,6 +7,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use itertools::Itertools;
+
 use super::{
     ClusterState, OperatorChain, Phase, Round,
     checkpoint_policy::{CheckpointPolicy, DEFAULT_CHECKPOINT_BYTES},
@@ -91,7 +93,9 @@ impl ClusterState {
         });
         let missing = Vec::from_iter(missing.cloned());
         if !missing.is_empty() {
-            self.retain_announcements(missing);
+            let known = missing.iter().chain(self.list_announcements());
+            let limit = self.derive_applied_retention(known);
+            self.retain_announcements(missing, limit);
         }
         let tasks =
             (self.tasks.iter_mut()).filter_map(|(id, task)| Some((task, other.tasks.get(id)?)));
@@ -104,7 +108,22 @@ impl ClusterState {
         let expired = (self.archive).drain(..self.archive.len().saturating_sub(limit));
         let announcements =
             Vec::from_iter(expired.map(|round: Arc<Round>| round.announcement.clone()));
-        self.retain_announcements(announcements);
+        self.retain_announcements(announcements, limit);
+    }
+
+    /// Returns a `retained_rounds` that is no lower than the one under which the latest of `announcements` has ended.
+    /// A lower setting since then expires nothing until another round ends.
+    pub(super) fn derive_applied_retention<'a>(
+        &self,
+        announcements: impl Iterator<Item = &'a SignedAnnouncement>,
+    ) -> usize {
+        let mut latest_first = (announcements.map(|signed| &signed.statement))
+            .filter(|it| self.get_certificate(it.round).is_some())
+            .sorted_by_key(|it| it.round)
+            .rev();
+        let since = latest_first.find_map(|it| self.operator_chain.list_settings_since(it));
+        let limits = since.iter().flatten().map(|it| it.retained_rounds);
+        limits.fold(self.settings.retained_rounds, u32::max) as usize
     }
 
     /// Returns whether the retained announcements are in order, and those of certified rounds.
@@ -114,15 +133,17 @@ impl ClusterState {
             && (announcements.iter()).all(|signed| self.is_certified_announcement(signed))
     }
 
-    /// Adds `announcements`, and keeps only those of the last `retained_rounds` published rounds and of
+    /// Adds `announcements`, and keeps only those of the last `limit` published rounds and of
     /// the checkpoints before them.
-    pub(super) fn retain_announcements(&mut self, mut announcements: Vec<SignedAnnouncement>) {
+    pub(super) fn retain_announcements(
+        &mut self,
+        mut announcements: Vec<SignedAnnouncement>,
+        limit: usize,
+    ) {
         announcements.append(&mut self.retained_announcements);
         announcements.sort_by_key(|signed| signed.statement.round);
         announcements.dedup_by_key(|signed| signed.statement.round);
-        let recent = self
-            .list_publications(u64::MAX)
-            .take(self.settings.retained_rounds as usize);
+        let recent = self.list_publications(u64::MAX).take(limit);
         let mut numbers = BTreeSet::from_iter(recent.map(|certificate| certificate.round));
         let older = (announcements.iter().rev().map(|signed| &signed.statement))
             .filter(|announcement| !numbers.contains(&announcement.round));

@@ -238,7 +238,7 @@ impl ClusterState {
         })
     }
 
-    fn list_announcements(&self) -> impl Iterator<Item = &Arc<Endorsed<Announcement>>> {
+    pub(super) fn list_announcements(&self) -> impl Iterator<Item = &Arc<Endorsed<Announcement>>> {
         let in_rounds = self.list_rounds().map(|round| &round.announcement);
         in_rounds.chain(&self.retained_announcements)
     }
@@ -258,11 +258,12 @@ impl ClusterState {
             let batches = batches.get(&announcement.statement.round);
             self.restore_round(announcement, settings, batches.map_or(&[], Vec::as_slice))
         });
-        let rounds = Vec::from_iter(rounds.take(self.settings.retained_rounds as usize));
+        let limit = self.derive_applied_retention(announcements.iter().copied());
+        let rounds = Vec::from_iter(rounds.take(limit));
         self.archive = rounds.into_iter().rev().map(Arc::new).collect();
         let expired = (announcements.into_iter())
             .filter(|announcement| self.get_round(announcement.statement.round).is_err());
-        self.retain_announcements(expired.cloned().collect());
+        self.retain_announcements(expired.cloned().collect(), limit);
     }
 
     /// Returns `None` for a published round if `batches` lack one of its receipts.

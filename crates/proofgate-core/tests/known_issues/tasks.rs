@@ -27,32 +27,6 @@ fn known_issue_grant_keeps_the_name_of_a_task_private() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the eviction drops rounds")]
-fn known_issue_eviction_keeps_the_rounds_that_a_lower_retention_has_yet_to_expire() {
-    let mut cluster = Cluster::configure(&create_consortium(4));
-    let configure = |retained_rounds| {
-        Operation::Configure(RoundSettings {
-            retained_rounds,
-            ..create_settings()
-        })
-    };
-    cluster.operate(configure(12)).unwrap();
-    for _ in 0..3 {
-        cluster.advance();
-        cluster.accept_banks(0..2);
-        cluster.publish();
-    }
-    let count_kept = |state: &ClusterState| evict_in_chain(state, HACKED).archive.len();
-    assert_eq!(count_kept(&cluster.state), 3);
-    cluster.operate(configure(1)).unwrap();
-    assert_eq!(cluster.state.archive.len(), 3);
-    assert!(
-        count_kept(&cluster.state) == 3,
-        "known issue: the eviction drops rounds"
-    );
-}
-
-#[test]
 #[should_panic(expected = "known issue: refused orders fill the state")]
 fn known_issue_refused_orders_have_a_quota() {
     let mut cluster = Cluster::configure(&create_consortium(4));

@@ -248,3 +248,32 @@ fn promotion_needs_the_certified_model_and_keeps_it_through_a_restart() {
         assert_eq!(numbers, [Some(2), Some(1), None]);
     }
 }
+
+#[test]
+fn eviction_keeps_the_rounds_that_a_lower_retention_has_yet_to_expire() {
+    let consortium = create_consortium(3);
+    let mut cluster = Cluster::configure(&consortium);
+    let configure = |retained_rounds| {
+        Operation::Configure(RoundSettings {
+            retained_rounds,
+            ..create_settings()
+        })
+    };
+    cluster.operate(configure(3)).unwrap();
+    cluster.advance();
+    end_rounds(&mut cluster, "pppaa");
+    cluster.operate(configure(1)).unwrap();
+    let restored = evict_in_chain(&cluster.state, CoordinatorId(1));
+    for state in [&cluster.state, &restored] {
+        assert_eq!(list_auditable_rounds(state), [1, 2, 3]);
+        assert_eq!(state.archive.len(), 3);
+    }
+    restored.verify_evidence(&consortium).unwrap();
+    let transcript = restored.to_cluster_transcript(true);
+    assert!(ClusterState::restore(&consortium, &[&transcript]) == restored);
+
+    // Round 6 has opened under the earlier setting.
+    end_rounds(&mut cluster, "pp");
+    let restored = evict_in_chain(&cluster.state, CoordinatorId(1));
+    assert_eq!(list_auditable_rounds(&restored), [7]);
+}
