@@ -12,6 +12,7 @@
 
 use std::sync::Arc;
 
+use ed25519_dalek::{Signature, SigningKey};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -23,8 +24,8 @@ use super::{
 };
 use crate::{
     AbortReason, AcceptanceBatch, Announcement, Certificate, Committee, CommitteeChain, Consortium,
-    CoordinatorId, Digest, Endorsed, ModelState, Principal, RoundResult, Signed, Statement,
-    encoding,
+    CoordinatorId, Digest, Endorsed, ModelState, Principal, PublicKey, RoundResult, Signed,
+    Statement, encoding,
     state::{ClusterState, Operation, OperatorChain, Order, OrderedState, has_sealed_order},
 };
 
@@ -73,9 +74,55 @@ pub struct Report {
     pub certificate: Option<Certificate>,
     /// The successor, likewise.
     pub successor: Option<Committee>,
-    /// Whether the signer may have sealed the round, and has signed no abort that denies a seal. It needs no signature,
-    /// since it can only make the eviction wait for a further report.
+    /// Whether the signer may have sealed the round, and has signed no abort that denies a seal.
     pub may_be_sealed: bool,
+    /// The signer's signature on `may_be_sealed` and `record`, whose stored form has no such flag.
+    pub seal_signature: Signature,
+}
+
+/// What [`Report::seal_signature`] covers.
+#[derive(Serialize)]
+struct SealReport {
+    record: FrozenRecord,
+    may_be_sealed: bool,
+}
+
+impl Statement for SealReport {
+    const DOMAIN: &'static str = "proofgate/seal-report/v1";
+}
+
+impl Report {
+    /// Returns the report on `record`, signed with its signer's `key`, without the statements that it names.
+    pub fn sign(
+        record: FrozenRecord,
+        may_be_sealed: bool,
+        signer: Principal,
+        key: &SigningKey,
+    ) -> Self {
+        let seal = SealReport {
+            record,
+            may_be_sealed,
+        };
+        Self {
+            record: Signed::sign(record, signer, key),
+            certificate: None,
+            successor: None,
+            may_be_sealed,
+            seal_signature: Signed::sign(seal, signer, key).signature,
+        }
+    }
+
+    fn is_signed_by(&self, key: PublicKey) -> bool {
+        let seal = Signed {
+            statement: SealReport {
+                record: self.record.statement,
+                may_be_sealed: self.may_be_sealed,
+            },
+            signer: self.record.signer,
+            signature: self.seal_signature,
+        };
+        self.record.verify(key).is_ok() && seal.verify(key).is_ok()
+    }
 }
 
 /// The evidence from which every signer derives the same [`Settlement`].
@@ -274,11 +321,11 @@ impl Resolution {
         let members = committee.members.iter();
         let remaining = members.filter(|member| !excluded.contains(&member.id));
         let has_reported = |member: &&crate::Member| {
-            self.reports.iter().any(|Report { record, .. }| {
+            self.reports.iter().any(|report @ Report { record, .. }| {
                 record.signer == Principal::from(member.id)
                     && record.statement.eviction == eviction
                     && record.statement.committee_version <= committee.version
-                    && record.verify(member.signing_key).is_ok()
+                    && report.is_signed_by(member.signing_key)
             })
         };
         let (present, absent): (Vec<_>, Vec<_>) = remaining.partition(has_reported);
@@ -409,12 +456,13 @@ impl Signer {
             },
         };
         signed_state.freeze = Some(freeze);
+        let may_be_sealed = self.get_seal_state().1
+            && !(self.record.certificate.as_ref()).is_some_and(Certificate::denies_seal);
+        let (signer, key) = (self.keys.id.into(), &self.keys.signing_key);
         Ok(self.issue(Report {
-            record: self.sign(freeze.record),
             certificate: self.record.certificate.clone(),
             successor: self.record.successor.clone(),
-            may_be_sealed: self.get_seal_state().1
-                && !(self.record.certificate.as_ref()).is_some_and(Certificate::denies_seal),
+            ..Report::sign(freeze.record, may_be_sealed, signer, key)
         }))
     }
 

@@ -323,11 +323,10 @@ fn eviction_of_a_non_member_keeps_a_certificate_that_an_evicted_member_can_compl
             announcement: Some(announcement.statement.compute_digest()),
             certificate: certificate.as_ref().map(Statement::compute_digest),
         };
+        let signer = CoordinatorId(id).into();
         Report {
-            record: sign_as(CoordinatorId(id), record),
             certificate,
-            successor: None,
-            may_be_sealed: false,
+            ..Report::sign(record, false, signer, &derive_key(signer, 0))
         }
     };
     let chain = evict_in_chain(&cluster.state, CoordinatorId(1)).operator_chain;

@@ -23,6 +23,16 @@ fn settle_round(
     state: &ClusterState,
     reporter_count: usize,
 ) -> Option<SignedSettlement> {
+    settle_altered_round(world, state, reporter_count, |_| {})
+}
+
+/// Does the same as [`settle_round`], but the operator applies `alter` to each report.
+fn settle_altered_round(
+    world: &mut World,
+    state: &ClusterState,
+    reporter_count: usize,
+    alter: fn(&mut Report),
+) -> Option<SignedSettlement> {
     let eviction = Eviction {
         evicted: world.adversary.unwrap(),
         order: state.operator_chain.get_head(),
@@ -34,7 +44,7 @@ fn settle_round(
         },
     };
     let nodes = &mut world.nodes[..reporter_count];
-    let resolution = Resolution {
+    let mut resolution = Resolution {
         reports: Vec::from_iter(nodes.iter_mut().map(|it| it.freeze(&eviction).unwrap())),
         eviction,
         committee_changes: Vec::new(),
@@ -43,6 +53,7 @@ fn settle_round(
         orders: state.operator_chain.get_orders().to_vec(),
         announcements: Vec::new(),
     };
+    resolution.reports.iter_mut().for_each(alter);
     let resolve = |node: &mut Node| node.resolve(&resolution, &mut world.oracle);
     Vec::from_iter(nodes.iter_mut().map(resolve)).pop()?
 }
@@ -116,6 +127,11 @@ fn eviction_awaits_a_member_that_may_have_completed_the_seal_of_an_aborted_round
     world.endorse_state(&mut cluster, &[0, 1]);
 
     assert_eq!(settle_round(&mut world, &cluster.state, 4), None);
+    let hide_seal = |report: &mut Report| report.may_be_sealed = false;
+    assert_eq!(
+        settle_altered_round(&mut world, &cluster.state, 4, hide_seal),
+        None
+    );
     let Some(Settlement::Certificate(signed)) = settle_round(&mut world, &cluster.state, 5) else {
         panic!("expected a certificate");
     };
