@@ -7,6 +7,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::CoordinatorId;
 
+/// Returns whether Raft needs a further voter that never answers, beside `voter_count` disks.
+///
+/// Two majorities of 5 or 7 may share only a machine that was restored from a backup. With that voter they share two.
+/// A committee that grows thus keeps the receipts and the fault tolerance of the even size that it had before.
+pub fn needs_reserved_vote(voter_count: usize, founder_count: usize) -> bool {
+    voter_count % 2 == 1 && voter_count > founder_count
+}
+
 /// Raft's membership. A Raft id names one disk.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Disks {

@@ -39,7 +39,7 @@ impl OperatorApi {
             operation,
             Drain(_) | MoveCoordinator(..) | ReplaceCoordinator { .. } | Revoke(_)
         ) {
-            return check_against_view(operation, &connection.get_state().view, &[]);
+            return check_against_view(operation, &connection.get_state().view, (&[], 0));
         }
         loop {
             // A refused order goes to a second coordinator, which must not accept it on an older view.
@@ -47,7 +47,11 @@ impl OperatorApi {
             (connection.wait_for_state(|state| state.received_at >= now)).await;
             let received = connection.get_state();
             let recorders = self.list_recorders(operation, &received.view).await;
-            let result = check_against_view(operation, &received.view, &recorders);
+            let result = check_against_view(
+                operation,
+                &received.view,
+                (&recorders, self.replica.get_quorum_size()),
+            );
             // A new leader has not yet heard from every node that is up.
             let leader_uptime = Duration::from_millis(received.view.leader_uptime_ms);
             if result.is_ok() || leader_uptime.max(start.elapsed()) >= NODE_LOST_TIMEOUT {
@@ -85,7 +89,7 @@ impl OperatorApi {
 fn check_against_view(
     operation: &Operation,
     view: &View,
-    recorders: &[Principal],
+    (recorders, quorum_size): (&[Principal], usize),
 ) -> Result<(), AvailabilityError> {
     let count_voters_without = |leaver| {
         recorders
@@ -105,7 +109,7 @@ fn check_against_view(
         // No round opens until a majority has answered at the new addresses, and no order can correct one before that.
         Operation::ReplaceCoordinator { old, .. } | Operation::MoveCoordinator(old, _) => (
             count_voters_without(old.into()),
-            majority,
+            majority.max(quorum_size),
             "voting coordinators",
         ),
         Operation::Revoke(node)
@@ -114,7 +118,11 @@ fn check_against_view(
                 .iter()
                 .any(|member| member.principal == node) =>
         {
-            (count_voters_without(node), majority, "voting coordinators")
+            (
+                count_voters_without(node),
+                majority.max(quorum_size),
+                "voting coordinators",
+            )
         }
         Operation::Drain(node) if view.find_ingest(node).is_some() => {
             let others = view.list_available_ingest();

@@ -31,7 +31,7 @@ use super::{
     restart::{derive_raft_id, load_restart, write_first_snapshot},
     snapshot::SnapshotStore,
     state_machine::StateMachine,
-    types::REJOINED_BIT,
+    types::{REJOINED_BIT, list_voter_owners},
     write_counter::WriteCounter,
 };
 use crate::{
@@ -176,9 +176,7 @@ impl StoredDisk {
 
     fn list_voters(&self) -> Vec<Endpoint> {
         let membership = self.get_membership();
-        let owners = membership
-            .voter_ids()
-            .filter_map(|id| membership.get_node(&id));
+        let owners = list_voter_owners(&membership);
         let mut voters: Vec<_> = owners.map(DiskOwner::to_endpoint).collect();
         if voters.is_empty() {
             let state = self.state_machine.applied.read();

@@ -22,7 +22,7 @@ use proofgate_core::{
 use proofgate_transport::Status;
 use tokio::time::{sleep, timeout};
 
-use super::{RaftTypes, Replica, Vote, log_store::VoteWrite};
+use super::{RaftTypes, Replica, Vote, log_store::VoteWrite, types::list_disks};
 use crate::{node::to_retry, rpc::RaftVote};
 
 /// The delay from the expiry to an election, as a share of the lease. The other followers' timers expire meanwhile.
@@ -42,7 +42,7 @@ impl Replica {
     /// Keeps the connections for votes open. On a saturated machine, a new one can take longer than the election.
     async fn connect_to_members(&self) -> Infallible {
         loop {
-            for (_, owner) in self.get_membership().nodes() {
+            for (_, owner) in list_disks(self.get_membership().membership()) {
                 (self.network.control_client).renew_connection(&owner.to_endpoint(), Duration::MAX);
             }
             sleep(QUIET_POLL_INTERVAL).await;
@@ -134,7 +134,8 @@ impl Replica {
         let request = &TransferLeaderRequest::new(self.get_vote(), own_id, None);
         let duration = (self.network.timer).inspect_timer(ElectionTimer::get_resignation_duration);
         let mut calls = Vec::new();
-        for (&raft_id, owner) in membership.nodes().filter(|(id, _)| **id != own_id) {
+        for (raft_id, owner) in list_disks(membership.membership()).filter(|&(id, _)| id != own_id)
+        {
             let mut connection = self.network.clone().new_client(raft_id, owner).await;
             calls.push(async move {
                 connection

@@ -1,17 +1,24 @@
 //! The set of voting disks, and how a new disk joins it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use openraft::{
     ChangeMembers, async_runtime::WatchReceiver, type_config::alias::StoredMembershipOf,
 };
 use proofgate_core::{
     CoordinatorId, Member,
-    state::voters::{Disks, JoinRequest, Step},
+    state::voters::{Disks, JoinRequest, Step, needs_reserved_vote},
 };
 use proofgate_transport::Status;
 
-use super::{DiskOwner, RaftTypes, Replica, forwarder::describe_write_error};
+use super::{
+    DiskOwner, RaftTypes, Replica,
+    forwarder::describe_write_error,
+    types::{RESERVED_RAFT_ID, list_disks},
+};
 use crate::rpc::Join;
 
 impl Replica {
@@ -19,12 +26,17 @@ impl Replica {
     pub fn list_voters(&self) -> BTreeMap<u64, CoordinatorId> {
         let membership = self.get_membership();
         let configurations = membership.get_joint_config();
-        let voters = membership
-            .nodes()
+        let voters = list_disks(membership.membership())
             .filter(|(raft_id, _)| configurations.iter().all(|voters| voters.contains(raft_id)));
         voters
-            .map(|(&raft_id, owner)| (raft_id, owner.get_id()))
+            .map(|(raft_id, owner)| (raft_id, owner.get_id()))
             .collect()
+    }
+
+    /// Returns the number of disks that must store an entry.
+    pub fn get_quorum_size(&self) -> usize {
+        let membership = self.get_membership();
+        (membership.get_joint_config().last()).map_or(0, |voters| voters.len() / 2 + 1)
     }
 
     /// Takes the next step that makes the disk of `coordinator` a voter.
@@ -33,6 +45,11 @@ impl Replica {
         coordinator: CoordinatorId,
         join: Join,
     ) -> Result<(), Status> {
+        if join.raft_id == RESERVED_RAFT_ID {
+            return Err(Status::invalid_argument(format!(
+                "no disk has the Raft id {RESERVED_RAFT_ID}"
+            )));
+        }
         let _exclusive = self.membership_change.lock().await;
         self.catch_up().await?;
         let epoch = self.applied.read().get_epoch();
@@ -57,9 +74,15 @@ impl Replica {
         // The leader must be in the committee of every task.
         let awaits_task = self.applied.read().has_task_without(coordinator);
         let membership = self.get_membership();
-        let owners = membership.nodes().map(|(&id, owner)| (id, owner.get_id()));
+        let owners = list_disks(membership.membership()).map(|(id, owner)| (id, owner.get_id()));
+        let reserved = BTreeSet::from([RESERVED_RAFT_ID]);
         let disks = Disks {
-            configurations: membership.get_joint_config().clone(),
+            configurations: Vec::from_iter(
+                membership
+                    .get_joint_config()
+                    .iter()
+                    .map(|it| it - &reserved),
+            ),
             owners: owners.collect(),
         };
         let join_request = JoinRequest {
@@ -74,6 +97,14 @@ impl Replica {
             Some(Step::RemoveLearners(learners)) => ChangeMembers::RemoveNodes(learners),
             Some(Step::AddLearner) => {
                 ChangeMembers::AddNodes([(join.raft_id, DiskOwner::new(member))].into())
+            }
+            Some(Step::SetVoters(voters))
+                if needs_reserved_vote(voters.len(), self.node.consortium.coordinators.len()) =>
+            {
+                ChangeMembers::Batch(vec![
+                    ChangeMembers::AddNodes([(RESERVED_RAFT_ID, DiskOwner::default())].into()),
+                    ChangeMembers::ReplaceAllVoters(&voters | &reserved),
+                ])
             }
             Some(Step::SetVoters(voters)) => ChangeMembers::ReplaceAllVoters(voters),
         };

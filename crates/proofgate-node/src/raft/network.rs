@@ -28,7 +28,7 @@ use super::{
     message_check::{check_append_response, check_term},
     snapshot::{StoredState, encode_snapshot},
     timers::SharedElectionTimer,
-    types::{Snapshot, estimate_entry_bytes},
+    types::{RESERVED_RAFT_ID, Snapshot, estimate_entry_bytes},
     write_claims::WriteClaims,
 };
 use crate::{
@@ -80,6 +80,15 @@ impl Connection {
                 .network
                 .claims
                 .find_claim(self.endpoint.principal, self.target),
+        }
+    }
+
+    fn check_target(&self) -> Result<(), Unreachable<RaftTypes>> {
+        match self.target {
+            RESERVED_RAFT_ID => Err(Unreachable::new(&Status::unavailable(
+                "the vote is reserved",
+            ))),
+            _ => Ok(()),
         }
     }
 
@@ -180,6 +189,7 @@ impl Connection {
         request: R,
         timeout: Duration,
     ) -> Result<T, RPCError<RaftTypes>> {
+        self.check_target()?;
         self.network.claims.wait_until_checked().await;
         Ok(self.open_response(client.call(&self.endpoint, request, timeout).await)?)
     }
@@ -255,6 +265,7 @@ impl RaftNetworkV2<RaftTypes> for Connection {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
+        self.check_target()?;
         let request = RaftSnapshot(self.create_envelope(), vote, snapshot.meta.clone());
         let bytes =
             crate::node::run_blocking(move || encode_snapshot(&snapshot.meta, &snapshot.snapshot));

@@ -8,13 +8,13 @@ use openraft::{Membership, StoredMembership};
 use proofgate_core::{
     CoordinatorId, Digest, Statement, encoding,
     protobuf::Message,
-    state::{ClusterState, Restart},
+    state::{ClusterState, Restart, voters::needs_reserved_vote},
 };
 
 use super::{
     DiskOwner, LogId, SnapshotMeta, Vote,
     snapshot::{SnapshotStore, StoredState},
-    types::REJOINED_BIT,
+    types::{REJOINED_BIT, RESERVED_RAFT_ID},
     write_counter::verify_checksum,
 };
 use crate::{files::write_durably, node::Node, schema};
@@ -80,9 +80,15 @@ pub(super) fn write_first_snapshot(directory: &Path, restart: &Restart) -> anyho
         .committees
         .list_committees()
         .flat_map(|committee| &committee.members);
-    let founders: BTreeMap<_, _> = members
+    let mut founders: BTreeMap<_, _> = members
         .filter_map(|member| Some((derive_raft_id(restart, member.id)?, DiskOwner::new(member))))
         .collect();
+    if needs_reserved_vote(
+        founders.len(),
+        state.committees.get_for_round(0).members.len(),
+    ) {
+        founders.insert(RESERVED_RAFT_ID, DiskOwner::default());
+    }
     let membership = Membership::new(vec![founders.keys().copied().collect()], founders)?;
     let last_log_id = Some(LogId::new(*Vote::new(0, 0).leader_id(), 1));
     let meta = SnapshotMeta {

@@ -180,9 +180,7 @@ impl RaftStateMachine<RaftTypes> for StateMachine {
                         1 => "apply_voters",
                         _ => "apply_joint_voters",
                     });
-                    let owners = membership
-                        .voter_ids()
-                        .filter_map(|id| membership.get_node(&id));
+                    let owners = super::types::list_voter_owners(&membership);
                     let voters = owners.map(|disk| disk.get_id()).collect();
                     self.meta.last_membership =
                         StoredMembership::new(Some(entry.log_id), membership);

@@ -2,13 +2,16 @@
 
 use std::fmt;
 
-use openraft::type_config::alias;
+use openraft::{Membership, type_config::alias};
 use proofgate_core::{CoordinatorId, Member, TaskId, encoding::count_bytes, state::Command, v1};
 use proofgate_transport::Endpoint;
 use serde::{Deserialize, Serialize};
 
 /// Founding voters use their coordinator ids as Raft ids. Every later disk has a random id with this bit set.
 pub(super) const REJOINED_BIT: u64 = 1 << 63;
+
+/// The Raft id of the [voter that never answers](proofgate_core::state::voters::needs_reserved_vote). No disk has it.
+pub(super) const RESERVED_RAFT_ID: u64 = 1 << 62;
 
 /// The commands of one log entry.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +93,23 @@ impl DiskOwner {
             address: self.address.clone(),
         }
     }
+}
+
+/// Lists the voters and the learners of `membership` that are disks.
+pub(super) fn list_disks(
+    membership: &Membership<u64, DiskOwner>,
+) -> impl Iterator<Item = (u64, &DiskOwner)> {
+    let disks = membership.nodes().map(|(&raft_id, owner)| (raft_id, owner));
+    disks.filter(|&(raft_id, _)| raft_id != RESERVED_RAFT_ID)
+}
+
+/// Lists the owners of the disks that vote in any configuration of `membership`.
+pub(super) fn list_voter_owners(
+    membership: &Membership<u64, DiskOwner>,
+) -> impl Iterator<Item = &DiskOwner> {
+    let voters = list_disks(membership)
+        .filter(|&(raft_id, _)| membership.voter_ids().any(|it| it == raft_id));
+    voters.map(|(_, owner)| owner)
 }
 
 openraft::declare_raft_types!(

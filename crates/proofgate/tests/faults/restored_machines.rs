@@ -2,9 +2,12 @@
 
 use std::fs;
 
-use proofgate_core::Principal;
+use proofgate_core::{Principal, state::Operation};
 
-use crate::support::{Cluster, Round, Setup, assert_stalls, run_with_timeout, wait_until};
+use crate::{
+    eviction::wait_for_voters,
+    support::{Cluster, Round, Setup, assert_stalls, run_with_timeout, wait_until},
+};
 
 #[derive(Clone, Copy, PartialEq)]
 enum WitnessDelay {
@@ -72,6 +75,35 @@ async fn restore_in_even_committee(size: u32) {
     let status = run_with_timeout("the status", cluster.operator.get_status()).await;
     assert_eq!(status.unwrap().rounds[0].accepted_count, 6);
     round.finish().await;
+}
+
+/// If three of five confirmed a receipt, one restored machine and the other two would be a majority without it.
+#[tokio::test]
+async fn committee_that_grows_from_4_to_6_confirms_nothing_with_3_of_5() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let mut members = cluster.list_coordinators();
+    let add_member = async |members: &mut Vec<Principal>| {
+        let (node, member) = cluster.add_coordinator();
+        cluster.start_nodes(&[node]);
+        cluster.operate(Operation::AddCoordinator(member)).await;
+        members.push(node);
+        wait_for_voters(&cluster, members).await;
+    };
+    add_member(&mut members).await;
+    let round = cluster.open_round().await;
+    let submissions = round.prove_honest();
+    let stopped = cluster.list_leader_first().await.split_off(3);
+    cluster.kill_nodes(&stopped[..1]);
+    round.expect_receipts(&submissions[..1]).await;
+    cluster.kill_nodes(&stopped[1..]);
+    assert_stalls("a receipt", round.expect_receipts(&submissions[1..2])).await;
+    cluster.start_nodes(&stopped);
+    round.expect_receipts(&submissions).await;
+    round.finish().await;
+
+    add_member(&mut members).await;
+    cluster.kill_nodes(&members[..2]);
+    cluster.run_round().await;
 }
 
 /// The failpoint holds the time after which the witness would count as down.
