@@ -22,13 +22,37 @@ use super::{
 };
 use crate::{
     AbortReason, CommitteeChain, Consortium, CoordinatorId, Digest, Member, NodeRegistry,
-    Principal, Role, RoundResult, Statement, Violation,
+    Principal, Role, RoundId, RoundResult, Statement, Violation,
 };
 
 impl ClusterState {
     /// Checks that this state, a snapshot from the leader, may replace `own`.
     pub fn check_snapshot(&self, consortium: &Consortium, own: &Self) -> Result<(), StateError> {
-        self.verify_evidence_beyond(consortium, Some(own))?;
+        self.check_snapshot_after(consortium, own, None)
+    }
+
+    /// Does the same as [`Self::check_snapshot`] on a coordinator that holds the state of a verified `restart`.
+    ///
+    /// An eviction can drop retained rounds. A snapshot of a later epoch than `own` may lack only those that the restart
+    /// of its epoch lacks.
+    pub fn check_snapshot_after(
+        &self,
+        consortium: &Consortium,
+        own: &Self,
+        restart: Option<&Self>,
+    ) -> Result<(), StateError> {
+        let missing_rounds = self.verify_evidence_beyond(consortium, Some(own))?;
+        let restart = restart.filter(|it| it.get_epoch() == self.get_epoch());
+        let is_dropped = |round: &RoundId| {
+            (restart.and_then(|it| it.find_task(round.task))).is_some_and(|task| {
+                task.get_certificate(round.number).is_some()
+                    && task.get_round(round.number).is_err()
+            })
+        };
+        require_kept(
+            "retained rounds",
+            self.get_epoch() <= own.get_epoch() || missing_rounds.iter().all(is_dropped),
+        )?;
         let (orders, own_orders) = (&self.operator_chain.orders, &own.operator_chain.orders);
         self.check_keeps_certified(own)?;
         require_kept("operators' orders", orders.starts_with(own_orders))?;
@@ -188,25 +212,26 @@ impl ClusterState {
 
     /// Checks this state against the signatures that it holds, starting from `consortium`.
     pub fn verify_evidence(&self, consortium: &Consortium) -> Result<(), StateError> {
-        self.verify_evidence_beyond(consortium, None)
+        self.verify_evidence_beyond(consortium, None).map(drop)
     }
 
     /// Does the same as [`Self::verify_evidence`], but trusts the signatures of the older certificates of `own`.
+    /// Returns the retained rounds that this state lacks.
     fn verify_evidence_beyond(
         &self,
         consortium: &Consortium,
         own: Option<&Self>,
-    ) -> Result<(), StateError> {
-        self.verify_task(consortium, own, None)?;
+    ) -> Result<Vec<RoundId>, StateError> {
+        let mut missing_rounds = self.verify_task(consortium, own, None)?;
         let created = BTreeSet::from_iter(self.operator_chain.list_tasks().map(|task| &task.id));
         let is_whole = !has_sealed_order(self.operator_chain.get_orders());
         require_support("tasks", is_whole && self.tasks.keys().eq(created))?;
         self.tasks.iter().try_for_each(|(&id, task)| {
-            task.verify_task(
+            missing_rounds.extend(task.verify_task(
                 &consortium.to_task(id),
                 own.and_then(|own| own.tasks.get(&id)),
                 Some(&self.operator_chain),
-            )?;
+            )?);
             // Signers sign `next_committee`, so it must have the members that the cluster has moved to.
             let successors = self
                 .committees
@@ -221,7 +246,8 @@ impl ClusterState {
                 "next committee",
                 proposed.all(|members| Some(members) == expected),
             )
-        })
+        })?;
+        Ok(missing_rounds)
     }
 
     /// For a further task, `verified_chain` is that of the cluster. No encoding holds the task's own view of it.
@@ -230,7 +256,7 @@ impl ClusterState {
         consortium: &Consortium,
         own: Option<&Self>,
         verified_chain: Option<&OperatorChain>,
-    ) -> Result<(), StateError> {
+    ) -> Result<Vec<RoundId>, StateError> {
         let mut committees = CommitteeChain::new(consortium);
         for change in self.committees.get_changes_after(0) {
             committees.extend(change.clone())?;
@@ -258,7 +284,8 @@ impl ClusterState {
         // Until the upgrade, no operation of a version-1 cluster is signed.
         let Some(charter) = ordered_state.chain.get_charter() else {
             self.list_rounds().try_for_each(Round::check_progress)?;
-            return require_kept("the charter", consortium.get_charter().is_none());
+            require_kept("the charter", consortium.get_charter().is_none())?;
+            return Ok(Vec::new());
         };
         self.verify_administration(&ordered_state)?;
         if self.is_default_task() {
@@ -303,7 +330,9 @@ impl ClusterState {
                 .verify_ledger()?,
             }
         }
-        Ok(())
+        Ok(Vec::from_iter(
+            missing.into_iter().map(|it| self.get_task().to_round(it)),
+        ))
     }
 
     /// Verifies the operators' chain unless it `is_verified`, and returns its result and the terms of each round, by number.

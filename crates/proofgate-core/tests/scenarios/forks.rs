@@ -149,18 +149,30 @@ fn earlier_eviction_excuses_no_missing_round() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new disk accepts a snapshot without retained rounds")]
-fn known_issue_leader_hides_two_rounds_from_a_new_disk_after_an_eviction() {
-    let mut cluster = Cluster::configure(&create_consortium(3));
-    cluster.state = evict_in_chain(&cluster.state, CoordinatorId(3));
-    cluster.advance();
-    publish_rounds(&mut cluster, 2);
-    assert_eq!(cluster.state.archive.len(), 2);
+fn new_disk_accepts_a_snapshot_only_without_the_rounds_that_its_restart_lacks() {
+    let consortium = create_consortium(3);
+    let check = |state: &ClusterState, restart| {
+        state.check_snapshot_after(&consortium, &ClusterState::new(&consortium), restart)
+    };
+    let mut cluster = Cluster::start();
+    publish_rounds(&mut cluster, 1);
+    let whole = evict_in_chain(&cluster.state, CoordinatorId(3));
     cluster.state.archive.clear();
-    assert!(
-        check_snapshot(&cluster.state, &ClusterState::new(&create_consortium(3))).is_err(),
-        "known issue: a new disk accepts a snapshot without retained rounds"
-    );
+    let incomplete = evict_in_chain(&cluster.state, CoordinatorId(3));
+    check(&whole, None).unwrap();
+    check(&incomplete, Some(&incomplete)).unwrap();
+    for restart in [None, Some(&whole)] {
+        let error = check(&incomplete, restart).unwrap_err();
+        assert!(error.to_string().contains("retained rounds"), "{error}");
+    }
+
+    cluster.state = incomplete.clone();
+    cluster.advance();
+    publish_rounds(&mut cluster, 1);
+    check(&cluster.state, Some(&incomplete)).unwrap();
+    cluster.state.archive.clear();
+    let error = check(&cluster.state, Some(&incomplete)).unwrap_err();
+    assert!(error.to_string().contains("retained rounds"), "{error}");
 }
 
 /// The leader logs an order before the round opens for one replica, and after it for the others.

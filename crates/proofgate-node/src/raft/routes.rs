@@ -9,11 +9,15 @@ use openraft::{
         AppendEntriesRequest, AppendError, SnapshotResponse, TransferLeaderResponse, VoteResponse,
     },
 };
-use proofgate_core::{CoordinatorId, Principal, state::StateError, v1::Upgrade};
+use proofgate_core::{
+    CoordinatorId, Principal,
+    state::{ClusterState, StateError},
+    v1::Upgrade,
+};
 use proofgate_transport::{ChunkReader, Peer, Router, Status};
 
 use super::{
-    LogId, RaftTypes, Replica, SnapshotMeta, Vote, WriteClaim,
+    LogId, RaftTypes, Replica, SnapshotMeta, Vote, WriteClaim, load_restart,
     message_check::{MessageError, check_append, check_snapshot_meta, check_upgraded, check_vote},
     snapshot::{StoredState, decode_received_snapshot},
     types::Snapshot,
@@ -223,7 +227,10 @@ impl Replica {
         {
             return Ok(received);
         }
-        let checked = state.check_snapshot(&self.node.consortium, &own);
+        let restart = (state.get_epoch() > own.get_epoch())
+            .then(|| ClusterState::decode(load_restart(&self.node).ok()??.state).ok())
+            .flatten();
+        let checked = state.check_snapshot_after(&self.node.consortium, &own, restart.as_ref());
         checked.map(|()| received).map_err(|error| match error {
             StateError::Discards(subject) => MessageError::IncompleteSnapshot(subject),
             error => describe(&error),

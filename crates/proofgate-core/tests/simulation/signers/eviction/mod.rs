@@ -362,7 +362,9 @@ impl Run {
                 !replica.is_suspended,
                 "eviction_completes: a member stays suspended"
             );
-            (state.check_snapshot(&replica.consortium, &replica.state))
+            let restart = (replica.restart.as_ref())
+                .map(|it| ClusterState::decode(it.state.clone()).unwrap());
+            (state.check_snapshot_after(&replica.consortium, &replica.state, restart.as_ref()))
                 .expect("eviction_completes");
             replica.state = state.clone();
             self.world.nodes[index].signer.limit_seals(None);
