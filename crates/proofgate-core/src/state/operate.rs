@@ -16,8 +16,12 @@ use super::{
 };
 use crate::{
     AbortReason, BankId, BankSizes, Digest, Member, ModelState, Principal, PublicKey, Refusal,
-    Role, RoundResult, RoundSettings, Signed, Statement, statements::derive_parameters,
+    Role, RoundResult, RoundSettings, Signed, Statement, encoding::count_bytes,
+    statements::derive_parameters,
 };
+
+/// The limit on the records of one key's refused orders. Only an eviction drops them from the state.
+const MAX_REFUSED_BYTES_PER_KEY: usize = 4 << 20;
 
 /// The log command that carries an order. A stored log replays by the rules of the release that wrote it.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
@@ -41,9 +45,7 @@ impl ClusterState {
         {
             return;
         }
-        let result = (self.get_authority().check_order(&order))
-            .map_err(OperationError::from)
-            .and_then(|()| self.check_operation(&statement.operation, rules));
+        let result = self.check_order(&order, rules);
         let error = result.as_ref().err().map(ToString::to_string);
         (self.operations).push(OperationRecord::new(&order, error).into());
         if result.is_err() {
@@ -63,6 +65,32 @@ impl ClusterState {
         }
         self.update_succession(&statement.operation);
         self.apply_checked_order((order, digest), rules, changes);
+    }
+
+    fn check_order(&self, order: &Signed<Order>, rules: OrderRules) -> Result<(), OperationError> {
+        self.get_authority().check_order(order)?;
+        self.check_operation(&order.statement.operation, rules)
+    }
+
+    /// Returns why `order` is refused, if it must not be logged because the refusals of its signer exceed their quota.
+    /// The caller has run [`Self::check_command`]. A stored log replays without this check.
+    pub fn find_unrecorded_refusal(&self, order: &Signed<Order>) -> Option<String> {
+        let statement = &order.statement;
+        if statement.previous != self.operator_chain.head
+            || self.find_operation(statement.id).is_some()
+        {
+            return None;
+        }
+        let refused =
+            (self.operations.iter()).filter(|it| it.operator == order.signer && it.error.is_some());
+        let byte_count: usize = refused.map(count_bytes).sum();
+        if byte_count < MAX_REFUSED_BYTES_PER_KEY {
+            return None;
+        }
+        let (error, signer) = (self.check_order(order, OrderRules::V3).err()?, order.signer);
+        Some(format!(
+            "{error}. `operator log` omits this refusal, since those of {signer} have over {MAX_REFUSED_BYTES_PER_KEY} bytes"
+        ))
     }
 
     fn apply_checked_order(

@@ -25,16 +25,3 @@ fn known_issue_grant_keeps_the_name_of_a_task_private() {
         "known issue: every bank reads the name"
     );
 }
-
-#[test]
-#[should_panic(expected = "known issue: refused orders fill the state")]
-fn known_issue_refused_orders_have_a_quota() {
-    let mut cluster = Cluster::configure(&create_consortium(4));
-    for _ in 0..600 {
-        let (description, cause) = ("x".repeat(60_000), String::new());
-        (cluster.operate(Operation::RecordRefusal { description, cause })).unwrap_err();
-    }
-    // Twice the quota of the orders that take effect.
-    let is_limited = cluster.state.encode().len() < 32 << 20;
-    assert!(is_limited, "known issue: refused orders fill the state");
-}

@@ -238,10 +238,14 @@ pub(super) async fn log_order(
     order: Arc<Signed<Order>>,
 ) -> Result<OrderOutcome, Status> {
     let (id, operator) = (order.statement.id, order.signer);
-    let command = Command::from_order(order);
-    let checked = api.applied.read_cluster().check_command(&command);
+    let command = Command::from_order(order.clone());
+    let checked = {
+        let state = api.applied.read_cluster();
+        (state.check_command(&command)).map(|()| state.find_unrecorded_refusal(&order))
+    };
     match checked {
-        Ok(()) => _ = api.cluster.propose([command]).await?,
+        Ok(Some(cause)) => return Ok(OrderOutcome::Refused(cause)),
+        Ok(None) => _ = api.cluster.propose([command]).await?,
         Err(Violation::UnknownSigner(_)) => {
             return Ok(OrderOutcome::Refused(format!(
                 "the key of {operator} is not pinned; an admin must run `proofgate operator add-operator`"

@@ -145,3 +145,23 @@ async fn the_first_order_of_settings_keeps_the_optimizer_under_version_1_and_pri
         .settings;
     assert_eq!(settings.training.optimizer, OptimizerKind::FedAvg);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn refused_orders_of_one_key_have_a_quota() {
+    const ORDER_BYTES: usize = 500_000;
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let operator = &cluster.operator;
+    let mut last_error = String::new();
+    for _ in 0..12 {
+        let (description, cause) = ("x".repeat(ORDER_BYTES), "test".into());
+        let result = operator
+            .operate(Operation::RecordRefusal { description, cause })
+            .await;
+        last_error = result.unwrap_err().to_string();
+    }
+    let records = operator.get_administration().await.unwrap().operations;
+    let byte_count: usize = records.iter().map(|it| it.description.len()).sum();
+    assert!(byte_count < (4 << 20) + 2 * ORDER_BYTES, "{byte_count}");
+    assert_contains(&last_error, "omits this refusal");
+    operator.operate(Operation::Pause).await.unwrap();
+}
