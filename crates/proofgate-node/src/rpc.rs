@@ -57,6 +57,7 @@ define_rpcs! {
     SignLogged -> Vec<(Subject, Signature)>, [Coordinator], MIB, 64 * MIB;
     VoteForSuccessor -> Signed<SuccessorVote>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AttestSuccessor -> Signed<Attestation>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
+    GetWitnessedHead -> Option<proofgate_core::Digest>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     RewriteOrderRecord -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitSealSignature -> Signed<Seal>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     AwaitCertificateSignature -> Signed<Certificate>, [Coordinator], SMALL_MESSAGE_BYTES, MIB;
@@ -392,6 +393,10 @@ pub struct AttestSuccessor(pub u64);
 /// Has a coordinator write its order record again, which shows that it can record a further order.
 #[derive(Clone, Copy, Debug)]
 pub struct RewriteOrderRecord;
+
+/// Asks a coordinator for the head of its order record, unless that may lack an order that it has confirmed.
+#[derive(Clone, Copy, Debug)]
+pub struct GetWitnessedHead;
 
 /// Waits briefly for a coordinator's signature on the seal of this round.
 #[derive(Clone, Copy, Debug)]

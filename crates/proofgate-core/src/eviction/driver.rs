@@ -417,7 +417,8 @@ impl Driver {
     fn check_order_witnesses(&self) -> Result<bool, EvictionError> {
         let empty = self.responses.iter().filter_map(|(&id, response)| {
             let member = select_state(response)?;
-            (!member.has_order_record && member.transcript.orders.is_empty()).then_some(id)
+            let is_empty = !member.has_order_record && member.transcript.orders.is_empty();
+            (is_empty || member.is_refilled).then_some(id)
         });
         let empty = Vec::from_iter(empty);
         let unknown_count = self.committee.members.len() - self.responses.len() + empty.len();

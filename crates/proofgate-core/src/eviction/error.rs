@@ -31,7 +31,7 @@ pub enum EvictionError {
     )]
     ForkedOrders { absent: Vec<CoordinatorId> },
     #[error(
-        "the members may lack a confirmed order: {} neither a log nor an order record, and the last order that is kept is {last_order:?}{}. Put back a data directory if you can. Otherwise pass --accept-lost-orders, which pauses the cluster, and repeat the missing orders before you resume",
+        "the members may lack a confirmed order: {} lost both the log and the order record, and the last order that is kept is {last_order:?}{}. Put back a data directory if you can. Otherwise pass --accept-lost-orders, which pauses the cluster, and repeat the missing orders before you resume",
         describe_members(empty),
         describe_absence(absent)
     )]

@@ -89,4 +89,6 @@ pub struct MemberState {
     pub is_suspended: bool,
     /// Whether it has an order record, so that `transcript` has every order that it has confirmed.
     pub has_order_record: bool,
+    /// Whether it has lost both that record and its log, and has only the leader's word for the orders.
+    pub is_refilled: bool,
 }

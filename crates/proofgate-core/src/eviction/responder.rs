@@ -83,6 +83,7 @@ impl Responder<'_> {
             frozen_epoch: record.frozen_epoch,
             is_suspended: self.is_suspended,
             has_order_record: record.order_record.is_some(),
+            is_refilled: record.is_refilled(),
         }
     }
 

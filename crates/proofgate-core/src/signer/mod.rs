@@ -18,6 +18,7 @@ mod keys;
 mod open_round;
 mod order_record;
 mod record;
+mod refill;
 mod release;
 mod round;
 mod rule;

@@ -16,6 +16,9 @@ use crate::{
 pub struct OrderRecord {
     orders: Vec<Arc<Signed<Order>>>,
     requirements: OrderRequirements,
+    /// Set from the loss of both the record and the log until the orders are [checked](Signer::check_refill). It is the
+    /// latest epoch for which the signer had frozen by then.
+    refill_epoch: Option<u32>,
 }
 
 /// Which of the recorded orders the rounds of each task must name.
@@ -65,7 +68,21 @@ impl OrderRecord {
         Self {
             orders,
             requirements,
+            refill_epoch: None,
         }
+    }
+
+    /// Returns this record as one that is refilled after the signer has frozen for `refill_epoch`, or as a complete one.
+    pub fn with_refill_epoch(self, refill_epoch: Option<u32>) -> Self {
+        Self {
+            refill_epoch,
+            ..self
+        }
+    }
+
+    /// Returns the argument of [`Self::with_refill_epoch`].
+    pub fn get_refill_epoch(&self) -> Option<u32> {
+        self.refill_epoch
     }
 
     /// Returns the orders, oldest first.
@@ -151,7 +168,7 @@ impl OrderRecord {
                 requirements.require_orders(id, task.get_next_round_number(), orders.len());
             }
         }
-        Some(Self::new(orders.to_vec(), requirements))
+        Some(Self::new(orders.to_vec(), requirements).with_refill_epoch(self.refill_epoch))
     }
 
     /// Returns whether `announcement` names each order that was recorded before its round opened, or a later one of `state`.

@@ -36,6 +36,7 @@ mod participant_file;
 mod promotions;
 mod proof_copies;
 mod proposals;
+mod refill;
 mod refusal_relay;
 mod rejoin;
 mod renewals;
@@ -118,6 +119,11 @@ pub async fn run_coordinator(config_path: &Path) -> anyhow::Result<()> {
     ingest.attach_replica(&replica);
     let signer = LocalSigner::from_replica(signer, node.clone(), &replica);
     let applied = replica.applied.clone();
+    if signer.summarize_record().order_record.is_none() && !replica.has_log().await? {
+        // The alarm names a failed write, which is repeated before the coordinator signs or asks for a vote.
+        _ = signer.set_refilled(true).await;
+    }
+    tasks.spawn(refill::verify_refill(signer.clone(), applied.clone()));
     let headers = Arc::new(HeaderQueue::new(&node));
     let shared = Arc::new(SharedComponents {
         cluster: replica.clone(),

@@ -62,6 +62,13 @@ impl OrderFile {
         }
     }
 
+    /// Sets the [refill epoch](OrderRecord::with_refill_epoch) of the latest record, which it creates if there is none.
+    pub fn set_refill_epoch(&self, epoch: Option<u32>) {
+        let mut latest = self.latest.lock();
+        let record = latest.as_deref().cloned().unwrap_or_default();
+        *latest = Some(record.with_refill_epoch(epoch).into());
+    }
+
     pub fn get_latest(&self) -> Option<Arc<OrderRecord>> {
         self.latest.lock().clone()
     }

@@ -29,8 +29,8 @@ const HEADER_BYTES: usize = 512;
 /// The file is written again once replaced requirements take this much, and a quarter of it.
 const MAX_OBSOLETE_BYTES: usize = 1 << 20;
 
-/// The added orders, and the requirements that replace the earlier ones.
-type Entry = (Vec<Arc<Signed<Order>>>, OrderRequirements);
+/// The added orders, and the requirements and the refill epoch that replace the earlier ones.
+type Entry = (Vec<Arc<Signed<Order>>>, OrderRequirements, Option<u32>);
 
 /// The durable contents of a file.
 #[derive(Clone)]
@@ -151,7 +151,7 @@ fn write_header(file: &File, contents: &Contents) -> io::Result<()> {
 
 fn encode_entry(record: &OrderRecord, skipped_count: usize) -> Vec<u8> {
     let orders = &record.get_orders()[skipped_count..];
-    encoding::encode(&(orders, record.get_requirements()))
+    encoding::encode(&(orders, record.get_requirements(), record.get_refill_epoch()))
 }
 
 fn decode_contents(bytes: &[u8]) -> Result<Option<Contents>, DecodeError> {
@@ -175,15 +175,15 @@ fn decode_contents(bytes: &[u8]) -> Result<Option<Contents>, DecodeError> {
         return Ok(None);
     };
     let (mut orders, mut requirements, mut obsolete_bytes) = Default::default();
-    let mut unread = entries;
+    let (mut unread, mut refill_epoch) = (entries, None);
     while !unread.is_empty() {
-        let ((added, latest), rest): (Entry, _) = postcard::take_from_bytes(unread)?;
+        let ((added, latest, epoch), rest): (Entry, _) = postcard::take_from_bytes(unread)?;
         Vec::extend(&mut orders, added);
         obsolete_bytes += encoding::count_bytes(&requirements);
-        (requirements, unread) = (latest, rest);
+        (requirements, refill_epoch, unread) = (latest, epoch, rest);
     }
-    let record = OrderRecord::new(orders, requirements).into();
-    Ok(Some(Contents::new(record, entries, obsolete_bytes)))
+    let record = OrderRecord::new(orders, requirements).with_refill_epoch(refill_epoch);
+    Ok(Some(Contents::new(record.into(), entries, obsolete_bytes)))
 }
 
 /// Returns the orders that can be decoded from the `bytes` of a file of any version, whatever its checksums say.
@@ -194,7 +194,7 @@ pub(super) fn salvage_orders(bytes: &[u8]) -> anyhow::Result<Vec<Arc<Signed<Orde
     let (mut orders, mut unread) = (Vec::new(), bytes.get(HEADER_BYTES..).unwrap_or_default());
     loop {
         match postcard::take_from_bytes::<Entry>(unread) {
-            Ok(((added, _), rest)) => {
+            Ok(((added, ..), rest)) => {
                 orders.extend(added);
                 unread = rest;
             }

@@ -39,7 +39,7 @@ use crate::{
     files::write_durably,
     node::{Node, run_blocking, to_retry},
     raft::{AppliedState, Replica},
-    rpc::{RewriteOrderRecord, SignLogged},
+    rpc::{GetWitnessedHead, RewriteOrderRecord, SignLogged},
 };
 
 const KEY_FILE_NAME: &str = "wrapping.key";
@@ -373,6 +373,13 @@ impl LocalSigner {
         }
     }
 
+    /// Durably notes whether the order record [may lack confirmed orders](RecordSummary::is_refilled).
+    pub async fn set_refilled(&self, is_refilled: bool) -> Result<(), Status> {
+        let epoch = is_refilled.then(|| self.summarize_record().frozen_epoch);
+        self.stored.order_file.set_refill_epoch(epoch);
+        self.sync_orders().await
+    }
+
     async fn sync_orders(&self) -> Result<(), Status> {
         let stored = self.default.clone();
         if stored.order_file.find_unsynced().is_none() {
@@ -445,6 +452,14 @@ impl LocalSigner {
     pub fn add_routes(&self, router: Router) -> Router {
         router
             .route(&Arc::new(self.clone()), Self::rewrite_order_record)
+            .route(
+                &Arc::new(self.clone()),
+                |signer: Arc<Self>, _, GetWitnessedHead| async move {
+                    let head =
+                        (signer.summarize_record()).find_witnessed_head(&signer.node.consortium);
+                    Ok(head.filter(|_| !failpoint::trigger("get_witnessed_head")))
+                },
+            )
             .route(
                 &Arc::new(self.clone()),
                 |signer: Arc<Self>, peer: Peer, request| async move {

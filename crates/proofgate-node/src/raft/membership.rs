@@ -33,6 +33,11 @@ impl Replica {
             .collect()
     }
 
+    /// Returns whether this disk has ever held an entry or a vote.
+    pub async fn has_log(&self) -> anyhow::Result<bool> {
+        Ok(self.raft.is_initialized().await?)
+    }
+
     /// Returns the number of disks that must store an entry.
     pub fn get_quorum_size(&self) -> usize {
         let membership = self.get_membership();

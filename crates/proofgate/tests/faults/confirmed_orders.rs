@@ -1,12 +1,12 @@
 //! An eviction keeps a confirmed order whose holders have lost their data directories.
 
 use proofgate_client::EvictionOptions;
-use proofgate_core::{BankId, CoordinatorId, Principal, state::Operation};
-use proofgate_proto::status::ClusterStatus;
+use proofgate_core::{BankId, CoordinatorId, Principal, state::Operation, timeouts::CALL_TIMEOUT};
+use proofgate_proto::{get_endpoint, operator::ReadTranscript, status::ClusterStatus};
 
 use crate::{
     eviction::evict,
-    support::{Cluster, Setup, run_with_timeout},
+    support::{Cluster, Setup, run_with_timeout, wait_until},
 };
 
 const REVOKED: BankId = BankId(10);
@@ -186,4 +186,44 @@ async fn no_member_is_removed_by_the_first_order_that_a_needed_one_cannot_record
     (cluster.wait_for_status(members[1], "the recovery", |status| status.is_ready)).await;
     cluster.operate(revocation).await;
     cluster.run_round().await;
+}
+
+#[tokio::test]
+async fn member_that_has_lost_its_log_and_its_order_record_is_a_witness_once_all_others_answer() {
+    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let members = cluster.list_leader_first().await;
+    let (refilled, absent) = (members[2], members[3]);
+    cluster.kill_nodes(&[refilled]);
+    cluster.nodes.wipe_node(refilled).unwrap();
+    let directory = cluster.nodes.get_directory().get_node(refilled);
+    std::fs::remove_file(directory.get_identity_path().join("order-record")).unwrap();
+    cluster.arm_failpoint(absent, "get_witnessed_head", "fail");
+    let session = cluster.operator.get_session();
+    let committees = session.get_committees();
+    let member = committees
+        .get_latest()
+        .find_member(CoordinatorId(refilled.id));
+    let endpoint = get_endpoint(member.unwrap());
+    let is_refilled = async || {
+        let request = ReadTranscript {
+            with_receipts: false,
+        };
+        let call = session.get_client().call(&endpoint, request, CALL_TIMEOUT);
+        call.await.ok().map(|member| member.is_refilled)
+    };
+    // The second start has a log, and reads the flag from the file.
+    for _ in 0..2 {
+        cluster.start_nodes(&[refilled]);
+        cluster
+            .wait_for_status(refilled, "a vote", |it| it.is_ready)
+            .await;
+        wait_until("a refilled member", async || {
+            is_refilled().await == Some(true)
+        })
+        .await;
+        cluster.kill_nodes(&[refilled]);
+    }
+    cluster.disarm_failpoint(absent, "get_witnessed_head");
+    cluster.start_nodes(&[refilled]);
+    wait_until("a witness", async || is_refilled().await == Some(false)).await;
 }

@@ -100,6 +100,13 @@ impl Node {
         self.signer.set_order_record(self.order_record.clone());
     }
 
+    /// Does what a coordinator does when it starts without a log.
+    pub fn begin_refill(&mut self) {
+        let epoch = self.signer.summarize_record().frozen_epoch;
+        let refilled = OrderRecord::default().with_refill_epoch(Some(epoch));
+        self.order_record.get_or_insert(refilled.into());
+    }
+
     /// Leaves the signer without an order record, as after an upgrade from release 0.3 or damage to its file.
     pub fn delete_order_record(&mut self) {
         let placeholder = create_signer(self.id, &self.consortium, Record::default());

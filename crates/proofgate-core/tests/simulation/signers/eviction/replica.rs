@@ -39,6 +39,7 @@ impl Replica {
         (self.state, self.restart) = (ClusterState::new(&self.consortium), None);
         self.is_suspended = false;
         node.blobs.clear();
+        node.begin_refill();
         self.restart_process(node);
     }
 
