@@ -158,3 +158,30 @@ fn no_replay_takes_an_order_that_resumes_a_finished_task() {
         assert!(!is_replayed(Operation::FinishTask, view));
     }
 }
+
+#[test]
+fn further_tasks_share_one_copy_of_the_orders_of_others() {
+    let (mut cluster, _) = configure_task();
+    let card = create_task(&cluster.state, "card");
+    (cluster.operate(Operation::CreateTask.to_task(Some(&card)))).unwrap();
+    cluster.operate(Operation::Pause).unwrap();
+    let applied = cluster.state;
+    let decoded = ClusterState::decode(applied.encode().into()).unwrap();
+    let transcript = applied.to_cluster_transcript(true);
+    let restored = ClusterState::restore(&create_consortium(3), &[&transcript]);
+    for state in [applied, decoded, restored] {
+        let views = Vec::from_iter(
+            state
+                .tasks
+                .values()
+                .map(|it| it.operator_chain.get_orders()),
+        );
+        for (index, order) in state.operator_chain.get_orders().iter().enumerate() {
+            let is_shared = Arc::ptr_eq(&views[0][index], &views[1][index]);
+            assert_eq!(
+                is_shared,
+                order.statement.operation.split_task().0.is_none()
+            );
+        }
+    }
+}

@@ -62,3 +62,49 @@ pub(super) fn delete_task_records(directory: &Path) -> io::Result<()> {
     let files = list_task_files(directory, ORDER_FILE_NAME)?;
     (files.iter()).try_for_each(|(_, path)| fs::remove_file(path))
 }
+
+#[cfg(test)]
+mod tests {
+    use proofgate_core::Digest;
+
+    use super::{super::order_log::tests::create_record, *};
+
+    #[test]
+    fn each_task_keeps_its_first_rounds_for_the_orders_of_the_default_task() {
+        let directory = tempfile::tempdir().unwrap();
+        let encode_file = |ids: &[u8], first_rounds: &[u64]| {
+            let record = create_record(ids, 0);
+            let payload = encoding::encode_versioned(1, &(record.get_orders(), first_rounds));
+            [&Digest::compute(&payload).0[..], &payload].concat()
+        };
+        let [default, lagging, ahead, damaged] =
+            [1, 2, 3, 4].map(|it| TaskId::from_cluster_id(Digest([it; 32])));
+        for (task, bytes) in [
+            (lagging, encode_file(&[1, 2, 3], &[1, 5])),
+            (ahead, encode_file(&[1, 2, 3, 4], &[1, 1, 2, 9])),
+            (damaged, vec![0; 100]),
+        ] {
+            fs::write(
+                directory.path().join(format!("{ORDER_FILE_NAME}.{task}")),
+                bytes,
+            )
+            .unwrap();
+        }
+        let bytes = encode_file(&[1, 2, 3], &[1, 7, 7]);
+        let merged = merge_records((default, &bytes), directory.path()).unwrap();
+
+        let mut expected = OrderRequirements::default();
+        for (task, first_round, order_count) in [
+            (default, 1, 1),
+            (default, 7, 3),
+            (lagging, 1, 1),
+            (lagging, 5, 2),
+            (ahead, 1, 2),
+            (ahead, 2, 3),
+        ] {
+            expected.require_orders(task, first_round, order_count);
+        }
+        let orders = create_record(&[1, 2, 3], 0).get_orders().to_vec();
+        assert_eq!(merged, Some(OrderRecord::new(orders, expected)));
+    }
+}

@@ -207,7 +207,7 @@ pub(super) fn salvage_orders(bytes: &[u8]) -> anyhow::Result<Vec<Arc<Signed<Orde
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::{fs, os::unix::fs::MetadataExt};
 
     use ed25519_dalek::SigningKey;
@@ -216,7 +216,7 @@ mod tests {
     use super::*;
 
     /// Returns a record with one order per element of `ids`, and requirements for `task_count` tasks.
-    fn create_record(ids: &[u8], task_count: u8) -> Arc<OrderRecord> {
+    pub fn create_record(ids: &[u8], task_count: u8) -> Arc<OrderRecord> {
         let create_order = |&id| {
             let order = Order {
                 cluster_id: Digest::default(),

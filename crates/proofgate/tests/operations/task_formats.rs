@@ -1,12 +1,13 @@
 //! Opens the stored data of a cluster with tasks. `tests/fixtures/create-tasks.sh` wrote the archive.
 
 use proofgate_core::{BankId, Principal, Role, encoding, state::ProposalPool};
+use proofgate_proto::{get_endpoint, operator::ReadTranscript};
 use proofgate_transport::pki::issue_identity;
 
 use crate::{
     approvals::{approve, propose},
     formats::{extract_fixture, open_fixture_cluster},
-    support::{TIMEOUT, assert_contains, command::Shell},
+    support::{TIMEOUT, assert_contains, command::Shell, wait_until},
 };
 
 /// Each task's interrupted round, with the hash that release 0.5 publishes in it.
@@ -110,4 +111,32 @@ async fn cluster_of_version_5_completes_the_interrupted_round_of_each_task() {
         proofgate audit verify-archive archive
         cmp export/tasks/wire/models/1.safetensors export/tasks/wire/models/3.safetensors",
     );
+}
+
+/// The coordinator runs alone and without its log, so only its order record can supply the orders.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn order_records_of_version_5_are_merged_into_one_file() {
+    let (_directory, shell) = extract_fixture(5);
+    let cluster = open_fixture_cluster(&shell).await;
+    let list_records = || shell.run_script("cd nodes/coordinator-1/identity; ls order-record*");
+    assert!(list_records().lines().count() > 2);
+    let node = Principal::new(Role::Coordinator, 1);
+    cluster.wipe_node(node).unwrap();
+    let operator = cluster.open_operator().unwrap();
+    let session = operator.get_session();
+    let committees = session.get_committees();
+    let endpoint = get_endpoint(&committees.get_for_round(0).members[0]);
+    let has_all_orders = async || {
+        let request = ReadTranscript {
+            with_receipts: false,
+        };
+        let member = session.get_client().call(&endpoint, request, TIMEOUT).await;
+        member.is_ok_and(|it| !it.is_refilled && it.transcript.orders.len() >= 1_036)
+    };
+    for _ in 0..2 {
+        cluster.start_node(node).unwrap();
+        wait_until("the recorded orders", has_all_orders).await;
+        assert_eq!(list_records().trim(), "order-record");
+        cluster.kill_node(node);
+    }
 }

@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use proofgate_client::{Bank, Error, SettingValue};
-use proofgate_core::RoundSettings;
+use proofgate_core::{CoordinatorId, Role, RoundSettings};
 
 use crate::{
     approvals::{approve, create_operator, format_addition, propose, start_shared_cluster},
@@ -290,22 +290,26 @@ async fn two_sites_approve_a_task_and_no_update_is_sent_in_two_tasks() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: each task stores every order")]
-async fn known_issue_identity_directory_holds_each_order_once() {
+async fn orders_are_stored_and_sent_in_an_eviction_once_for_all_tasks() {
     const FILE_BYTES: u64 = 500_000;
+    const TASK_COUNT: u64 = 10;
     let cluster = TestCluster::start_minimal(create_settings()).await;
     let shell = &cluster.operator_shell;
     write_task_files(shell, &create_settings());
-    for name in ["wire", "card"] {
-        cluster.run_operator(&CREATE_WIRE.replacen("wire", name, 1));
+    for index in 0..TASK_COUNT {
+        cluster.run_operator(&CREATE_WIRE.replacen("wire", &format!("task-{index}"), 1));
     }
     shell.write_file("schema", vec![1; FILE_BYTES as usize]);
     cluster.run_operator("attach --file schema");
     // A majority has recorded the order.
     let sizes = shell.run_script("cd ../nodes; for node in coordinator-*; do cat $node/identity/order-record* 2> /dev/null | wc -c; done");
     let largest = sizes.lines().map(|line| line.parse::<u64>().unwrap()).max();
-    assert!(
-        largest.unwrap() < FILE_BYTES * 3 / 2,
-        "known issue: each task stores every order"
-    );
+    assert!(largest.unwrap() < FILE_BYTES * 3 / 2, "{sizes}");
+
+    let operator = cluster.open_operator().unwrap();
+    (operator.evict_non_member(CoordinatorId(999)).await).unwrap();
+    // Three requests have the chain, and two of them are repeated until the coordinator has restarted.
+    let sent_bytes = operator.get_session().get_client().get_byte_counts().0;
+    let chain_count = sent_bytes / FILE_BYTES / cluster.list_nodes(Role::Coordinator).len() as u64;
+    assert!(chain_count < TASK_COUNT, "{chain_count}");
 }
