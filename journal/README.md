@@ -110,6 +110,7 @@ their time; [docs/](../docs) has the current ones.
 | [salvage.md](salvage.md) | How to read old and damaged directories offline |
 | [deployment.md](deployment.md) | How the alert rules, the dashboard and the chart are checked |
 | [tasks.md](tasks.md) | How one cluster trains several models |
+| [one-chain-of-orders.md](one-chain-of-orders.md) | How 256 tasks share one record, one verification and one view |
 | [review-of-the-durability-fixes.md](review-of-the-durability-fixes.md) | What a model review of the salvage, the signer and the prover found |
 | [checked-folds.md](checked-folds.md) | Why a receipt depends on no body and on no single site |
 | [pipelined-folds.md](pipelined-folds.md) | How folds overlap, and how they are paced |

@@ -409,3 +409,9 @@ Each test failed when its check was removed.
 | A restart with expired approvals needs two peers, and no more | `restart_with_expired_approvals_is_installed_once_two_peers_offer_it` |
 | The saved id in `select_task` | `task_selection` |
 | The sync of a step's record | `the_model_is_the_exact_sum_*`, which now cuts the coordinators' power where it killed them |
+
+## A committee that has grown to five
+
+`alarm_of_a_stopped_node_grows_older_and_a_newcomer_raises_none` grew a committee from 4 to 5, stopped two members, and expected a leader. Such a committee now
+[needs four](bugs/restored-machine-votes-before-its-peers-answer.md#a-committee-that-grows), so the test failed. It grows one from 5 to 6 instead, with the same faults and assertions.
+`committee_that_grows_from_4_to_6_confirms_nothing_with_3_of_5` asserts the new behavior. No one else has checked this change yet.

@@ -108,7 +108,7 @@ The [threat model](../docs/threat-model.md#one-hacked-operator) lists what one s
 - The approver who runs an eviction chooses among forks, and can drop orders that are later than the proposal.
 - Expiry rests on coordinators' clocks and on the submitter's stated time. `withdraw` is the mechanism that replays check.
 - A signer's order record yields to any chain with more evictions. After a raise from 1, the former sole admin and a hacked leader could thus refill one *empty* disk with a fork from before the raise. It takes a majority to sign anything.
-- Refused orders are recorded in the state without a quota, at 64 KiB each. They are in no chain, and an eviction drops them.
+- Refused orders are recorded in the state, [within a quota](bugs/refused-orders-fill-the-state.md). They are in no chain, and an eviction drops them.
 
 ## Independent review
 

@@ -105,5 +105,5 @@ Orders are the slowest step for a user, since each waits for four read barriers,
 - A task that has yet to hand over survives the eviction of another member [only while the leaver runs](bugs/eviction-strands-a-task.md), with four coordinators.
 - A finished task whose last round can no longer end, since a majority has lost its signer's records, blocks the second committee change after that, until an eviction drops the round.
 - The default task's orders and models, and the task names in grants, are visible to all members. So are the count, time and signer of other tasks' orders.
-- At most 256 tasks, finished ones included. Each keeps its loops and rewrites its order record at every order. No tasks in a cluster founded by 0.1. A bank cannot be removed from one task.
+- At most 256 tasks, finished ones included. Each keeps its loops. They now [share one order record](one-chain-of-orders.md). No tasks in a cluster founded by 0.1. A bank cannot be removed from one task.
 - No review has covered the derivation of subset keys or the routing of log entries.

@@ -11,7 +11,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [The clones of a tied tensor counted twice in the norm](clones-count-twice.md)
 - [Congested links refuse banks](congested-links-refuse-banks.md)
 - [An earlier committee's majority verified a receipt or an abort](earlier-committee-accepts-minority.md)
-- [An eviction counted empty disks as witnesses, and dropped a confirmed order](eviction-counts-empty-disks.md)
 - [An eviction stranded a task that had yet to hand over](eviction-strands-a-task.md)
 - [After an eviction, a refused submission became `late`](false-late-after-eviction.md)
 - [Banks that only reported a metric drove the bound to its floor](idle-banks-lower-the-bound.md)
@@ -21,7 +20,6 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Two local clusters can choose the same port](local-clusters-share-ports.md)
 - [A bank that had lost its saved submission got `commitment_conflict`](lost-submission-conflicts.md)
 - [Published models revealed single records](models-reveal-records.md)
-- [A newcomer refused the state of an eviction, and accused the honest leader](newcomer-refuses-the-state-of-an-eviction.md)
 - [One bank in 20 poisoned running statistics, and rare features were clipped](one-bank-poisons-running-statistics.md)
 - [A repeated eviction left an aborted round without its announcement](open-aborted-round-lacks-announcement.md)
 - [Open: commands time out on slow links while their bytes advance](open-commands-time-out-on-slow-links.md)
@@ -126,9 +124,12 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A damaged model file put control sequences on the terminal](error-prints-control-sequences.md)
 - [`report_metrics` was refused as a repeated update](evaluating-bank-refused-as-repeat.md)
 - [An evaluation showed a private task to all banks](evaluation-discloses-a-private-task.md)
+- [An eviction applied a lowered retention early](eviction-applies-pending-retention.md)
+- [An eviction counted empty disks as witnesses, and dropped a confirmed order](eviction-counts-empty-disks.md)
 - [An eviction ended a sealed round with `data_lost`](eviction-denies-a-seal.md)
 - [An eviction erased refusals from the history](eviction-erases-refusals-from-history.md)
 - [After an eviction, a bank resent the update of a sealed round](eviction-hides-a-seal.md)
+- [An eviction took a time that was cubic in the number of tasks](eviction-is-cubic-in-tasks.md)
 - [An eviction named a coordinator that its own site had replaced](eviction-names-a-replaced-coordinator.md)
 - [An eviction undid the revocations and the pause of release 0.1](eviction-undid-what-0-1-had-set.md)
 - [Excluded complex and 8-bit float tensors failed in Python](excluded-dtypes-refused.md)
@@ -167,6 +168,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A hung disk of one ingest node paused the body window](hung-ingest-disk-pauses-body-window.md)
 - [Hung ingest disks get banks refused](hung-ingest-disks-refuse-banks.md)
 - [Hung leader disk](hung-leader-disk.md)
+- [Idle tasks saturated the leader](idle-tasks-saturate-the-leader.md)
 - [An infinite feature got the score of the missing values](infinite-feature-scores-as-missing.md)
 - [After an eviction, running ingest nodes missed revocations](ingest-nodes-miss-revocations.md)
 - [`identity install` copied a private key into a public file](install-exposes-a-private-key.md)
@@ -210,6 +212,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A coordinator with an old or empty data directory and a full disk exited at each start](new-log-on-a-full-disk.md)
 - [A bank that started at an evicted coordinator stayed there](new-session-at-evicted-coordinator.md)
 - [No round was published after an eviction that completed a change of the committee](newcomer-keeps-a-dropped-announcement.md)
+- [A newcomer refused the state of an eviction, and accused the honest leader](newcomer-refuses-the-state-of-an-eviction.md)
 - [A bank's next training returned the previous model](next-training-returns-the-previous-model.md)
 - [A coordinator that started without a majority never raised `no_leader`](no-alarm-after-a-start-without-majority.md)
 - [No successor with one member down](no-successor-with-one-member-down.md)
@@ -226,6 +229,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [New seeds that fail the simulations of signers](open-simulation-seeds.md)
 - [`operator log` omitted refusals, and showed a failed abort as done](operator-log-was-not-true.md)
 - [Shifts in opposite directions cancelled their support](opposite-shifts-cancel-their-support.md)
+- [The order records of many tasks filled every identity volume](order-records-fill-the-identity-volume.md)
 - [A slow `load-model` lost a part of its model, and stalled the cluster](ordered-model-collected-as-garbage.md)
 - [`enroll`, `register`, `rotate-key` and `add-operator` accepted invalid certificates](orders-accept-invalid-certificates.md)
 - [An outage of a shared link moves uploads](outage-of-a-shared-link-moves-uploads.md)
@@ -265,6 +269,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A refused bank that reached one coordinator waited for an hour](refusal-needs-two-reachable-coordinators.md)
 - [A refusal was never confirmed after coordinators were replaced](refusal-waits-for-replaced-coordinators.md)
 - [Refused commitments padded the replicated state by 4.5 MiB per bank](refused-commitments-pad-state.md)
+- [Refused orders filled the state](refused-orders-fill-the-state.md)
 - [Release 0.3 misread version 3 of the rules](release-0-3-misread-version-3.md)
 - [A renewed certificate stayed due](renewed-certificate-stays-due.md)
 - [Repeated bytes raise the upload rate](repeated-bytes-raise-the-upload-rate.md)

@@ -15,3 +15,21 @@ machine and all that never had a receipt are half of the committee, so every maj
 **Test.** `restored_machines`: `receipts_of_4_survive_*` and `receipts_of_6_survive_*`, and `known_issue_receipt_of_3_survives_*` for what remains.
 
 **Cost.** A coordinator that starts while a peer is down votes 1 s later, or 2.5 s later if the peer is silent.
+
+## A committee that grows
+
+One that grows from 4 to 6 has 5 members meanwhile, and nobody has chosen that risk. Raft now gets a further voter that never answers, whenever its disks are an odd number above that of the founders. Five disks then
+need four, for a commit and for an election, so two quorums share two. The sixth member takes the reserved vote. The majority of signatures is unchanged: a signer signs only what Raft has committed.
+
+| Option | Why not |
+|---|---|
+| Add two members in one change | A new operation and a second newcomer in every step, and a cluster may stay at 5 |
+| Keep the fifth member a learner | It would be unready, ask for its vote forever, and need exceptions in the detector, the status and the handover |
+| A starting member awaits three of its four peers | Only the leader has seen a follower's write count, so their answers prove nothing |
+
+**Test.** `committee_that_grows_from_4_to_6_confirms_nothing_with_3_of_5`.
+
+**Cost.** A committee that has grown to 5 survives one failure, and one of 7 two. One that release 0.5 has grown gets the reserved vote only with its next change of voters or its next eviction.
+
+**A committee that is founded odd** stays as it is. With 3, the restored machine and the member that missed the receipt have the same files, and get the same silence from the third, as in a cluster in which no receipt was given and
+the third has failed. The promise to survive one failure makes them go on in the second case, so they do in the first. With 5 or 7, the same holds with two or three silent members. No one else has reviewed this argument.

@@ -12,7 +12,7 @@ use crate::{Digest, encoding::count_bytes};
 
 /// The limit on the attachments of a task at one time.
 const MAX_ATTACHED_BYTES: usize = 1 << 20;
-/// The limit on all changes in a cluster. The operators' chain keeps every one, and each signer writes it after each order.
+/// The limit on all changes in a cluster. The operators' chain keeps every one, and each coordinator's identity directory holds it.
 const MAX_TOTAL_CHANGE_BYTES: usize = 8 << 20;
 const MAX_NAME_BYTES: usize = 128;
 

@@ -116,7 +116,7 @@ async fn drained_coordinator_that_is_down_is_a_problem() {
 
 #[tokio::test]
 async fn alarm_of_a_stopped_node_grows_older_and_a_newcomer_raises_none() {
-    let cluster = Cluster::start(Setup::new(4, 0)).await;
+    let cluster = Cluster::start(Setup::new(5, 0)).await;
     let members = cluster.list_leader_first().await;
     let (newcomer, member) = cluster.add_coordinator();
     cluster.start_nodes(&[newcomer]);
