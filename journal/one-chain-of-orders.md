@@ -17,7 +17,7 @@ certified, so their entries decided nothing. A task whose signer is not open now
 
 Each entry repeats the requirements of all tasks, about 10 KB for 256. The file is written again once the replaced ones take 1 MiB and a quarter of it, or when an eviction selects another fork.
 
-The first start merges the files of 0.5. It keeps the default task's chain, since no order was confirmed without that file. If the old files have filled the disk, it deletes those of the tasks before it writes. No test covers that branch.
+The first start merges the files of 0.5. It keeps the default task's chain, since no order was confirmed without that file. If the old files have filled the disk, it deletes those of the tasks before it writes. If the disk is still full, it starts with the old file, and the next write migrates that. No test covers these two branches, of which a model's review found the second missing.
 
 ## Verification
 

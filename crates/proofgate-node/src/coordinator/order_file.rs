@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     failpoint,
-    files::{is_disk_full, list_file_names},
+    files::{is_disk_full, list_file_names, sync_parent},
     node::Node,
 };
 
@@ -109,9 +109,20 @@ impl OrderFile {
     /// Makes `record` durable. The caller runs one write at a time.
     pub fn store_record(&self, record: Arc<OrderRecord>) -> io::Result<()> {
         failpoint::check_disk_space("order_record_write")?;
-        self.log.lock().store_record(&record)?;
+        store_reclaiming_space(&mut self.log.lock(), &record)?;
         *self.stored.lock() = Some(record);
         Ok(())
+    }
+}
+
+/// Stores `record`. If the disk is full, it first deletes any files of version 1 of the further tasks.
+fn store_reclaiming_space(log: &mut OrderLog, record: &Arc<OrderRecord>) -> io::Result<()> {
+    match log.store_record(record) {
+        Err(error) if is_disk_full(&error) => {
+            delete_task_records(&log.get_path().with_file_name("."))?;
+            log.store_record(record)
+        }
+        result => result,
     }
 }
 
@@ -146,12 +157,9 @@ fn load_record(
         "it belongs to cluster {found_id}; expected {cluster_id}. A new cluster needs new identity directories"
     );
     if must_migrate {
-        match log.store_record(&record) {
-            // The files of the tasks have filled the disk.
-            Err(error) if is_disk_full(&error) => {
-                delete_task_records(directory)?;
-                log.store_record(&record)?;
-            }
+        match store_reclaiming_space(log, &record) {
+            // The file of version 1 stays until the next write.
+            Err(error) if is_disk_full(&error) => sync_parent(&path)?,
             result => result?,
         }
     }

@@ -19,7 +19,7 @@ use proofgate_core::{
 };
 
 use crate::{
-    files::{sync_parent, write_durably},
+    files::{is_disk_full, sync_parent, write_durably},
     raft::verify_checksum,
 };
 
@@ -88,9 +88,18 @@ impl OrderLog {
             return Ok(None);
         };
         // The last header or rename may be only in the page cache, and marked as clean after a failed sync.
-        write_header(&File::options().write(true).open(&self.path)?, &contents)?;
+        let (file, record) = (
+            File::options().write(true).open(&self.path)?,
+            contents.record.clone(),
+        );
+        match write_header(&file, &contents) {
+            Ok(()) => self.contents = Some(contents),
+            // A file system that copies on write needs space for it. The next write replaces the file.
+            Err(error) if is_disk_full(&error) => {}
+            Err(error) => return Err(error.into()),
+        }
         sync_parent(&self.path)?;
-        Ok(Some(self.contents.insert(contents).record.clone()))
+        Ok(Some(record))
     }
 
     /// Makes `record` durable. If it extends the stored one, only its further orders are written.

@@ -31,5 +31,10 @@ pub(super) async fn verify_refill(signer: LocalSigner, applied: Arc<AppliedState
             _ = signer.set_refilled(false).await;
         }
     }
+    // An eviction has settled the orders. During the next one, the stored epoch would count again.
+    let record = signer.summarize_record().order_record;
+    if record.is_some_and(|it| it.get_refill_epoch().is_some()) {
+        _ = signer.set_refilled(false).await;
+    }
     std::future::pending().await
 }
