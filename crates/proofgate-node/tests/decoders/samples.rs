@@ -101,7 +101,7 @@ impl Sampler {
                 let comment = find_type_comment(&field.parent_file(), field.path());
                 let bytes = match comment.as_ref().or(bytes_type.as_ref()) {
                     Some(name) => create_canonical(name, &mut self.rng),
-                    None if field.name() == "signature" => vec![self.rng.random(); 64],
+                    None if field.name().ends_with("signature") => vec![self.rng.random(); 64],
                     None => vec![self.rng.random(); 32],
                 };
                 Value::Bytes(bytes.into())
