@@ -31,13 +31,13 @@ and the remaining time of each running one.
 
 ## Measurements
 
-Four coordinators and three verifiers shared two cores of a machine whose load was 30 to 70, in the test profile. The cluster had 12 banks and 4,096 parameters. Each figure is from one run, and the earlier ones are the
+Four coordinators and three verifiers shared two cores of a machine whose load was 30 to 70, in the test profile. The cluster had 12 banks and 4,096 parameters. Each figure is from one run unless it says otherwise, and the earlier ones are the
 testers', from a release build. Nothing was measured with 3,000 banks or with attachments.
 
 | With 256 tasks | Before | Now |
 |---|---|---|
 | The identity directory | 794 MiB with 89 tasks of 3,000 banks | 1.9 MiB with 12 banks, half of it the signers' records |
-| `operator evict`, all tasks paused | Over 150 s with 128 tasks | 10.3 s, of which the coordinators were suspended for 5.6 s before their last restart |
+| `operator evict`, all tasks paused | Over 150 s with 128 tasks | 10.3 s at a load of up to 70, of which the coordinators were suspended for 5.6 s before their last restart. 5.6, 6.5 and 6.6 s in three later runs at a load of 40 |
 | The same with 150 running tasks | | 12.5 s, and 6.1 s |
 | From the upload to the receipt, with 150 running tasks, median of 5 | Up to 6 s | 42 ms; 54 ms without further tasks |
 | Cores of the leader and of a follower, with 150 running tasks | Two workers saturated | 0.50 and 0.28; 0.20 and 0.14 with all paused |
