@@ -390,13 +390,13 @@ A fourth model read the later changes, up to `5c79d7aa`.
 
 ## The observer's clock
 
-These changes have not been checked by a second reader yet.
+A model reviewer read these changes. The correction of the second row came after that.
 
 | Test | Change |
 |---|---|
 | `silence_that_the_leader_has_caused_*`, `long_outage_of_the_majority_loses_no_body`, `leader_that_takes_no_heartbeat_replaces_no_fold` | They set silences by hand, and relied on corrections that the [observer's clock](repeated-work.md) has replaced. They now deliver heartbeats to that clock, with the same times and assertions. The last also covers a leader that hears only itself or the coordinators |
-| `second_leader_in_a_row_that_answers_late_stays_for_a_minute` | Replaced by two tests of whole sequences of leaders. A changed promise: the probation also follows a resignation for another cause, and lasts while the round's overload does |
-| `replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements` | Its first two leavers now heed the peers' denials, as in production. The harness disabled those, which are all that a leaver has if a change of leader keeps the entry of its removal from it. The exit by that entry alone is still tested in `committee_changes.rs` |
+| `second_leader_in_a_row_that_answers_late_stays_for_a_minute` | Now `successor_stays_only_if_it_answers_late_as_its_predecessor_did`, with the same three cases and times, in a round that ends after 1 s. A changed promise, with its own test: the probation lasts while the round's overload does. The first replacement had lost the cases of mixed causes, as the reviewer found |
+| `replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements` | Unchanged. Letting its first two leavers heed the peers' denials was weaker, and was withdrawn |
 
 ## Tests of untested checks
 

@@ -65,4 +65,4 @@ The test of one hostile bank's delay had a failpoint that showed every node as h
 Its limit is 10.5 s. Eight runs beside a build on three cores measured 5.5 s, and four with random stops up to 8.8 s.
 
 `replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements` failed once at a load average of about 50, and passed three further runs. The leader resigned during the second replacement, and the leaver then never exited.
-The test makes nodes ignore the peers' denials, which the leaver kept receiving. The probable cause is that it missed the entry that revoked it; that was not confirmed. Its leavers now [heed the denials](changed-fault-tests.md#the-observers-clock).
+The test makes nodes ignore the peers' denials, which the leaver kept receiving. The probable cause is that it missed the entry that revoked it; that was not confirmed, and the test is unchanged.

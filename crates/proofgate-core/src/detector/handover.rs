@@ -52,8 +52,10 @@ pub struct Handover {
 
 impl Handover {
     /// Starts a term. `resignation_age` is the time since the latest resignation of any leader.
-    pub fn new(resignation_age: Option<Duration>) -> Self {
-        let age = resignation_age.unwrap_or(Duration::MAX);
+    /// A `predecessor` whose last view showed its disk as slow had a cause that leading does not explain.
+    pub fn new(resignation_age: Option<Duration>, predecessor: Capabilities) -> Self {
+        let has_other_cause = predecessor.voting == Health::Degraded(Cause::SlowDisk);
+        let age = (resignation_age.filter(|_| !has_other_cause)).unwrap_or(Duration::MAX);
         Self {
             probation_end: PROBATION_DURATION.saturating_sub(age),
             ..Self::default()

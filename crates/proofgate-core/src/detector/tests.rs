@@ -277,7 +277,7 @@ fn list_resignations(cause: Cause, round_s: u64, is_slow: impl Fn(u64) -> bool) 
         let uptime = Duration::from_secs(now_s - elected_s);
         let resigns = handover.step((own, &voters), true, uptime).is_some();
         if resigns {
-            (handover, elected_s) = (Handover::new(Some(Duration::ZERO)), now_s);
+            (handover, elected_s) = (Handover::new(Some(Duration::ZERO), own), now_s);
         }
         resigns
     };
@@ -293,7 +293,7 @@ fn overload_of_every_leader_causes_one_resignation_per_round_and_minute() {
 }
 
 #[test]
-fn successor_resigns_for_another_cause_or_after_a_timely_minute() {
+fn successor_resigns_for_a_slow_disk_or_after_a_timely_minute() {
     let is_slow = |now_s| now_s < 10 || (100..110).contains(&now_s);
     assert_eq!(
         list_resignations(Cause::LateAnswers, 1_000, is_slow),
@@ -303,6 +303,26 @@ fn successor_resigns_for_another_cause_or_after_a_timely_minute() {
         list_resignations(Cause::SlowDisk, 1_000, |it| it < 15),
         [6, 12]
     );
+}
+
+#[test]
+fn successor_stays_only_if_it_answers_late_as_its_predecessor_did() {
+    use Cause::{LateAnswers, SlowDisk};
+    for (causes, expected_s) in [
+        ([LateAnswers, LateAnswers], 61),
+        ([SlowDisk, LateAnswers], 6),
+        ([LateAnswers, SlowDisk], 6),
+    ] {
+        let [predecessor, own] = causes.map(|it| Capabilities::from_causes([it]));
+        let mut handover = Handover::new(Some(Duration::ZERO), predecessor);
+        let voters = [own, Capabilities::default(), Capabilities::default()];
+        let resigns = |&seconds: &u64| {
+            // The round of the election ends after 1 s.
+            handover.record_certified_count(u64::from(seconds > 1));
+            (handover.step((own, &voters), true, Duration::from_secs(seconds))).is_some()
+        };
+        assert_eq!((0..100).find(resigns), Some(expected_s));
+    }
 }
 
 #[test]

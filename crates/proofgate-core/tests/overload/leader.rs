@@ -375,7 +375,10 @@ impl World {
             elected_at: self.now,
             heartbeats: std::mem::take(&mut self.leader.heartbeats),
             driver: RoundDriver::take_over(self.now),
-            handover: Handover::new(handover.map(|_| Duration::ZERO)),
+            handover: Handover::new(
+                handover.map(|_| Duration::ZERO),
+                view.get_capabilities(node),
+            ),
             ..Leader::new(view)
         };
         self.cluster.state.begin_term();

@@ -14,7 +14,8 @@ impl Leader {
     /// It builds the view itself, because a leader with a backlog loses its lease and answers no heartbeat.
     pub(super) async fn hand_over_when_slow(self: Arc<Self>) -> Infallible {
         let (node, replica) = (&self.coordinator.node, &self.coordinator.replica);
-        let mut handover = Handover::new(replica.get_resignation_age());
+        let predecessor = self.pool.lock().predecessor;
+        let mut handover = Handover::new(replica.get_resignation_age(), predecessor);
         let mut degraded = DegradedNodes::default();
         let (origin, mut ejected) = (Instant::now(), BTreeSet::new());
         loop {

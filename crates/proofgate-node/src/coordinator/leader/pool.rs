@@ -8,7 +8,7 @@ use std::{
 use proofgate_core::{
     CoordinatorId, MAX_TASK_COUNT, Principal, Role, TaskId,
     closing::NodeHealth,
-    detector::{ObserverClock, SilenceStart},
+    detector::{Capabilities, ObserverClock, SilenceStart},
     timeouts::{HEARTBEAT_INTERVAL, QUIET_TICK_INTERVAL, Timeouts},
 };
 use proofgate_proto::status::Alarm;
@@ -31,6 +31,8 @@ const MAX_ALARM_TEXT_BYTES: usize = 500;
 
 pub(super) struct Pool {
     pub(super) clock: ObserverClock,
+    /// The health of the previous leader, in its last view.
+    pub(super) predecessor: Capabilities,
     /// A coordinator appears once for itself and once, as a verifier, for its fallback verifier.
     pub(super) nodes: BTreeMap<(Principal, Kind), (SilenceStart, Heartbeat)>,
     pub(super) replication_targets: ReplicationTargets,
@@ -107,6 +109,8 @@ impl Pool {
         Self {
             nodes: nodes.collect(),
             clock,
+            predecessor: (view.leader)
+                .map_or(Capabilities::UNKNOWN, |it| view.get_capabilities(it)),
             replication_targets: ReplicationTargets::default(),
             unreadable_holders: BTreeSet::new(),
             task_revisions: TaskRevisions::default(),
