@@ -43,7 +43,7 @@ def test_known_issue_a_training_without_a_bank_needs_its_consent(create_cluster)
     cluster = QueryCluster(create_cluster, bank_count=3)
     cluster.answer_training(cluster.start_training(STUMP), RECORDS)
     for config in cluster.bank_configs[:2]:
-        config.write_text(config.read_text() + "allow_changed_banks = true\n")
+        config.write_text(config.read_text() + "allow_changed_banks = [3]\n")
     cluster.start_training(STUMP | {"name": "fewer"}, banks=[1, 2], task="queries")
     answers = [
         start_thread(proofgate.trees.answer, bank, RECORDS, task="queries")

@@ -1,11 +1,13 @@
 //! A bank's durable record of the queries that it has answered, in all tasks and clusters of its state directory.
 
 use std::{
+    collections::BTreeSet,
     fs::File,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
-use proofgate_core::{Announcement, Digest, Statement};
+use proofgate_core::{Announcement, BankId, Digest, Statement, encoding};
 use proofgate_proto::FileError;
 use proofgate_query::{Query, QueryError, QueryKind};
 use serde::{Deserialize, Serialize};
@@ -39,6 +41,13 @@ pub(crate) struct Charge {
     /// The cost for which the budget must have room: that of the entry after the query's last round.
     pub required_rho: Option<f64>,
     pub max_records: u64,
+    /// For trees, the banks of the training.
+    pub banks: Arc<BTreeSet<BankId>>,
+}
+
+/// Returns the value of [`LedgerEntry::banks`].
+pub(crate) fn compute_banks_digest(banks: &BTreeSet<BankId>) -> Digest {
+    Digest::compute(&encoding::encode(banks))
 }
 
 impl Charge {
@@ -56,6 +65,7 @@ impl Charge {
             entry,
             required_rho: query.rho,
             max_records: query.max_records,
+            banks: Arc::default(),
         }
     }
 }
@@ -107,11 +117,14 @@ impl Ledger {
             entry.rho = entry.rho.map(|rho| rho.max(paid_rho));
         } else if let Some(earlier) = entries.iter().rfind(|it| it.banks.is_some())
             && entry.banks.is_some_and(|it| Some(it) != earlier.banks)
-            && !policy.allow_changed_banks
+            && let changed =
+                BTreeSet::from_iter(policy.allow_changed_banks.iter().copied().map(BankId))
+            && Some(compute_banks_digest(&(&*charge.banks ^ &changed))) != earlier.banks
         {
             return refuse(format!(
-                "this bank has trained trees with another set of banks from round {} on, as {path} records. The difference would reveal the histograms of the banks that have left or joined, so it needs `allow_changed_banks = true` in the [queries] table of bank.toml",
-                earlier.round
+                "this bank has trained trees with another set of banks from round {} on, as {path} records. The difference would reveal the histograms of the banks that have left or joined, so `allow_changed_banks` in the [queries] table of bank.toml must list exactly those, once they agree; it is {:?}",
+                earlier.round,
+                Vec::from_iter(&policy.allow_changed_banks)
             ));
         }
         let spent_rhos = Vec::from_iter(entries.iter().filter_map(|earlier| earlier.rho));
@@ -232,6 +245,7 @@ mod tests {
             entry,
             required_rho: rho,
             max_records: u64::MAX,
+            banks: Arc::default(),
         };
         // Returns the digit to send, and the number of paid levels.
         let charge_level = |level_index, rotation_count, digit| {

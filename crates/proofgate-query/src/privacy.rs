@@ -1,12 +1,12 @@
 //! What a bank allows, and its budget. Costs are in zero-concentrated differential privacy, whose parameter is `rho`.
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
 use opendp::{
     combinators::{CompositionMeasure, ConcentratedMeasure},
     measures::ZeroConcentratedDivergence,
 };
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use crate::{QueryError, error::ensure, query::DEFAULT_MAX_RECORDS};
 
@@ -44,9 +44,10 @@ pub struct QueryPolicy {
     /// Whether it answers queries without noise. That makes results exact, and is off because two exact sums can reveal a
     /// bank's answer. Turn it on only for data that the other members may learn; see journal/queries.md.
     pub allow_exact: bool,
-    /// Whether it trains trees with another set of banks than it has before. That lets members join and leave, and is off because
-    /// the difference of two trainings reveals the histograms of those members. Turn it on once they agree; see journal/trees.md.
-    pub allow_changed_banks: bool,
+    /// The ids of exactly the banks in which a training of trees may differ from the previous one. It is empty because the
+    /// difference of two trainings reveals the histograms of those banks. List them once they agree; see journal/trees.md.
+    #[serde(deserialize_with = "deserialize_bank_ids")]
+    pub allow_changed_banks: BTreeSet<u32>,
     /// The budget of all answers with noise together.
     pub epsilon: f64,
     /// The least `max_records` of a query with noise. The bank clamps its sums to that bound, so two results with
@@ -54,12 +55,24 @@ pub struct QueryPolicy {
     pub max_records_floor: u64,
 }
 
+/// Release 0.5 has a boolean here, whose `false` is the empty list.
+fn deserialize_bank_ids<'de, D: Deserializer<'de>>(input: D) -> Result<BTreeSet<u32>, D::Error> {
+    match serde_json::Value::deserialize(input)? {
+        serde_json::Value::Bool(false) => Ok(BTreeSet::new()),
+        value => BTreeSet::deserialize(&value).map_err(|_| {
+            D::Error::custom(format!(
+                "queries.allow_changed_banks is {value}; expected the ids of the banks that have agreed to leave or join, such as [3, 7]"
+            ))
+        }),
+    }
+}
+
 impl Default for QueryPolicy {
     fn default() -> Self {
         Self {
             allow: Vec::new(),
             allow_exact: false,
-            allow_changed_banks: false,
+            allow_changed_banks: BTreeSet::new(),
             epsilon: 8.0,
             max_records_floor: DEFAULT_MAX_RECORDS,
         }
@@ -201,6 +214,24 @@ mod tests {
         let [paid_rho, rho] = [7.0, 9.0].map(|epsilon| compute_rho(epsilon).unwrap());
         let error = policy.check_query(QueryKind::Trees, Some(rho), paid_rho, &[]);
         assert!(error.unwrap_err().0.contains("from 7.000 to 9.000"));
+    }
+
+    #[test]
+    fn changed_banks_must_be_named() {
+        let parse = |value| {
+            toml::from_str::<QueryPolicy>(&format!("allow_changed_banks = {value}"))
+                .map(|it| Vec::from_iter(it.allow_changed_banks))
+        };
+        assert_eq!(
+            (parse("[7, 3]"), parse("false")),
+            (Ok(vec![3, 7]), Ok(vec![]))
+        );
+        assert!(
+            parse("true")
+                .unwrap_err()
+                .message()
+                .contains("such as [3, 7]")
+        );
     }
 
     #[test]

@@ -67,7 +67,7 @@ impl Bank {
 
     /// Returns whether a majority of the coordinators of `round` says that it has not sealed it. Nothing is
     /// unmasked without the seal of a majority, and the two would have an honest member in common.
-    async fn is_unsealed(&self, round: u64) -> bool {
+    pub(super) async fn is_unsealed(&self, round: u64) -> bool {
         let (session, committees) = (&self.0.session, self.0.session.get_committees());
         let committee = committees.get_for_round(round);
         let ask = async |member| {

@@ -2,11 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use proofgate_core::{Announcement, Digest, encoding};
+use proofgate_core::{AbortReason, Announcement, Digest, RoundResult, encoding};
+use proofgate_proto::bank::GetOutcomes;
 use proofgate_query::{QueryError, Records, TreeTraining};
 
 use super::{Bank, QueryRound};
-use crate::{Error, Ledger, LedgerEntry, ledger::Charge, run_blocking, run_computation};
+use crate::{
+    Error, Ledger, LedgerEntry,
+    failover::Schedule,
+    ledger::{Charge, compute_banks_digest},
+    run_blocking, run_computation,
+};
 
 impl QueryRound {
     /// Returns what all of `training` costs over the records with `records_digest`, if this round may continue it.
@@ -33,7 +39,7 @@ impl QueryRound {
                 "round {round} has min_participants {min_participants}, but trees need all {bank_count} banks in every sum"
             )));
         }
-        let banks = Digest::compute(&encoding::encode(&*asked.banks));
+        let banks = compute_banks_digest(&asked.banks);
         let scope = (cluster_id, banks, records_digest);
         Ok(Charge {
             entry: LedgerEntry {
@@ -46,11 +52,66 @@ impl QueryRound {
             },
             required_rho: asked.query.rho,
             max_records: asked.query.max_records,
+            banks: asked.banks.clone(),
         })
     }
 }
 
 impl Bank {
+    /// Returns whether a majority of the coordinators says that `round` has no submission of this bank.
+    async fn has_no_submission(&self, round: u64) -> Result<bool, Error> {
+        fn is_empty<T, E>(outcomes: &Result<Vec<T>, E>) -> bool {
+            outcomes.as_ref().is_ok_and(Vec::is_empty)
+        }
+        let answers = self.0.session.collect_agreeing(
+            GetOutcomes { round },
+            Schedule::IMMEDIATE,
+            |_, _| Ok(()),
+            |first, second| is_empty(first) == is_empty(second),
+        );
+        Ok(is_empty(&answers.await?[0]))
+    }
+
+    /// Returns whether this bank may answer `asked`, and `false` if that round may have an answer that its ledger lacks.
+    ///
+    /// The other banks repeat their noise within a level, and only the ledger keeps this bank to the same records. Without
+    /// its entry, this fails if an aborted round of the level may have revealed a sum with an earlier answer.
+    async fn check_lost_answers(&self, asked: &QueryRound, query: Digest) -> Result<bool, Error> {
+        let (session, number) = (&self.0.session, asked.round.get_number());
+        let has_entry = async || {
+            let ledger = Ledger::new(session);
+            let entries = run_blocking(move || ledger.list_entries()).await?;
+            Ok::<_, Error>(entries.iter().any(|it| it.query == query))
+        };
+        if asked.asked.query.rho.is_none() || has_entry().await? {
+            return Ok(true);
+        }
+        for round in (asked.asked.first_round..number).rev() {
+            let ended = session.await_certificate(round, None, None).await?;
+            match ended.certificate.statement.result {
+                RoundResult::Published(_) => break,
+                // No majority signs this reason after a seal.
+                RoundResult::Aborted(AbortReason::TooFewParticipants { .. }) => continue,
+                RoundResult::Aborted(_) => {}
+            }
+            if self.has_no_submission(round).await? || self.is_unsealed(round).await {
+                continue;
+            }
+            let announcement = session.get_announcement(round).await?;
+            let position = session
+                .fetch_chain_position(&announcement.statement)
+                .await?;
+            if position.rotation_count != asked.asked.rotation_count {
+                break;
+            }
+            return Err(Error::Query(QueryError(format!(
+                "the aborted round {round} may have summed an answer of this bank, but its state_directory has no record of the training. Another answer would reveal any change of its records. Restore that directory, or have the admins run `proofgate operator rotate-key` for this bank, after which all banks draw new noise"
+            ))));
+        }
+        // Another process of this bank writes the ledger before it submits.
+        Ok(self.has_no_submission(number).await? || has_entry().await?)
+    }
+
     /// Answers the round `asked` and all later ones of its training from `columns`, and returns the finished training.
     /// After a crash, a new call continues it. With [`Error::Query`], the open round got no answer.
     pub async fn train_trees(
@@ -81,6 +142,17 @@ impl Bank {
                 return Ok(training);
             }
             let charge = asked.create_charge(&training, records_digest)?;
+            if !Box::pin(self.check_lost_answers(&asked, charge.entry.query)).await? {
+                tracing::warn!(
+                    round = number,
+                    "the round has an answer that this bank's ledger lacks, and gets no other"
+                );
+                training = session.follow_training(training).await?;
+                if training.count_remaining_rounds() > 0 {
+                    asked = Box::pin(self.await_query(number + 1)).await?;
+                }
+                continue;
+            }
             let values;
             let announcement = asked.round.announcement.clone();
             (training, records, values) = run_computation(move || {

@@ -1,6 +1,6 @@
 //! A training of trees, through approvals, a dropout, a change of the banks, an export and a restore.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, fs, time::Duration};
 
 use proofgate_client::{Bank, Error, Ledger, Operator, OperatorConfig, QueryTaskOptions};
 use proofgate_core::{AbortReason, RoundResult};
@@ -11,7 +11,11 @@ use crate::{
     approvals::{approve, create_operator, format_addition, propose, start_shared_cluster},
     export::restore_export,
     queries::open_task_bank,
-    support::assert_contains,
+    support::{
+        TIMEOUT, assert_contains,
+        cluster::{TestCluster, create_settings},
+        parse_principal, wait_until,
+    },
 };
 
 const SPECIFICATION: &str = r#"
@@ -208,7 +212,11 @@ async fn no_sum_of_a_training_lacks_a_bank() {
         .unwrap();
     ask("other banks").await;
     expect_refusal(&bank, 100, "allow_changed_banks").await;
-    policy.allow_changed_banks = true;
+    for changed_ids in [&[3][..], &[2, 3, 4]] {
+        policy.allow_changed_banks = changed_ids.iter().copied().collect();
+        expect_refusal(&open_bank(1, &policy).await, 100, "must list exactly").await;
+    }
+    policy.allow_changed_banks = [3, 4].into();
     drop_out::<6>(&open_bank(1, &policy).await).await;
 
     // The command of the unfinished training must not resume the rounds of its successor.
@@ -245,4 +253,51 @@ async fn auditor_waits_for_a_training_that_it_cannot_resume() {
     let training = Box::pin(task.await_trees(&query, 1, |_| ()));
     let result = tokio::time::timeout(Duration::from_secs(3), training).await;
     assert!(result.is_err(), "{result:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bank_without_its_state_does_not_repeat_a_level_whose_sum_may_be_known() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    cluster.hold_clock();
+    let query = Query::parse_trees(SPECIFICATION).unwrap();
+    let roster = cluster.operator.get_administration().await.unwrap().roster;
+    let options = QueryTaskOptions {
+        trees: Some(query.clone()),
+        banks: Some(roster.list_keys().take(2).collect()),
+        ..QueryTaskOptions::default()
+    };
+    let task = cluster.operator.open_query_task("trees", options).await;
+    task.unwrap().ask_query(&query).await.unwrap();
+    let policy = QueryPolicy {
+        allow: vec![QueryKind::Trees],
+        ..QueryPolicy::default()
+    };
+    let open_bank = async |id| open_task_bank("trees", &cluster, &cluster, id, &policy).await;
+    let failpoint = cluster.get_directory().get_path().join("result_stored");
+    fs::write(&failpoint, "fail").unwrap();
+    let banks = [open_bank(1).await, open_bank(2).await];
+    tokio::select! {
+        _ = futures::future::join_all(banks.iter().map(|bank| train_trees(bank, 100))) => panic!("round 1 has ended"),
+        () = wait_until("round 1 is unmasked", async || failpoint.with_extension("fired").exists()) => {}
+    }
+    drop(banks);
+    cluster.run_operator("abort 1 --reason test --task trees");
+    fs::remove_file(failpoint).unwrap();
+
+    let shell = cluster.get_bank_shell(1);
+    shell.run_script("rm -r state");
+    let bank = open_bank(1).await;
+    bank.await_round(2).await.unwrap();
+    let refusal = expect_refusal(&bank, 99, "the aborted round 1 may have summed");
+    tokio::time::timeout(TIMEOUT, refusal).await.unwrap();
+
+    // After a new key, no bank repeats its noise.
+    shell.run_script("rm -r identity");
+    cluster.issue_certificate(&shell, parse_principal("bank-1"), "1d");
+    let directory = shell.directory.display();
+    cluster.run_operator(&format!("rotate-key '{directory}/bank-1.crt'"));
+    cluster.run_operator("abort 2 --reason test --task trees");
+    let banks = [open_bank(1).await, open_bank(2).await];
+    banks[0].await_round(3).await.unwrap();
+    futures::future::join_all(banks.iter().map(drop_out::<4>)).await;
 }
