@@ -74,6 +74,9 @@ def test_no_outsider_reads_the_evaluation_of_a_further_task(create_cluster):
         bank.await_query().report_scores([0, 1], [0.1, 0.9])
     assert json.loads(asking.result(TIMEOUT_SECONDS))["participant_count"] == 2
     expect_refusal(cluster.start_stats("columns.x.range = [0, 100]", "--banks=3"))
+    expect_refusal(start_thread(cluster.operate, "enroll", "--banks=3", "--task=queries"))
+    cluster.operate("enroll", "--banks=3", "--task=wire")
+    cluster.operate("enroll", "--banks=3", "--task=queries")
 
 
 def test_no_bank_clamps_its_sums_below_its_own_floor(create_cluster):

@@ -304,6 +304,7 @@ impl Operator {
         if head.is_none() && !matches!(operation, Operation::Upgrade(_)) {
             return Err(Error::OperationRefused(AWAITS_UPGRADE.into()));
         }
+        Box::pin(self.check_disclosure(&operation)).await?;
         let order = Order {
             cluster_id: self.0.get_committees().get_latest().cluster_id,
             id: attempts.id,

@@ -3,11 +3,11 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use proofgate_core::{
-    BankId, PublicKey, RoundSettings,
+    BankId, DEFAULT_TASK_NAME, PublicKey, RoundSettings,
     state::{Operation, OrderedState},
 };
 use proofgate_model::{MAX_COORDINATE_BOUND, Model, OptimizerState, TrainingSettings};
-use proofgate_query::{Query, QueryError, Subject, Trees};
+use proofgate_query::{Query, QueryError, QueryKind, Subject, Trees};
 
 use super::{Operator, QueryTask};
 use crate::{Error, query_attachment::AttachedQuery};
@@ -51,6 +51,20 @@ fn create_training_settings() -> TrainingSettings {
         learning_rate: Some(1e-30),
         ..TrainingSettings::from_integer_bounds(MAX_COORDINATE_BOUND, l2_bound)
     }
+}
+
+/// Returns the query that `operation` asks, unless it has separate cuts, which no evaluation has.
+fn find_query(operation: &Operation) -> Option<Query> {
+    AttachedQuery::from_operation(operation)?
+        .read_query(&Default::default())
+        .ok()
+}
+
+fn list_earlier_queries(ordered: &OrderedState) -> Vec<Query> {
+    let orders = ordered.chain.get_orders().iter();
+    orders
+        .filter_map(|it| find_query(&it.statement.operation))
+        .collect()
 }
 
 pub(super) fn refuse(message: String) -> Error {
@@ -143,13 +157,9 @@ impl Operator {
             setup.push(Operation::Configure(settings));
         }
         let mut roster = BTreeSet::from_iter(banks.iter().map(|it| it.0));
-        if !roster.is_empty() {
-            let orders = ordered.iter().flat_map(|it| it.chain.get_orders());
-            let earlier =
-                orders.filter_map(|it| AttachedQuery::from_operation(&it.statement.operation));
-            // An evaluation has no cuts.
-            let earlier = earlier.filter_map(|it| it.read_query(&Default::default()).ok());
-            self.check_readers(earlier.collect(), &roster).await?;
+        if let Some(ordered) = ordered.as_ref().filter(|_| !roster.is_empty()) {
+            self.check_readers(list_earlier_queries(ordered), &roster)
+                .await?;
         }
         roster.extend(ordered.iter().flat_map(|it| it.roster.banks.keys()));
         setup.extend((!banks.is_empty()).then_some(Operation::Enroll(banks)));
@@ -168,6 +178,39 @@ impl Operator {
         })
     }
 
+    /// Fails if `operation` would show the evaluation of a task to a bank that is no member of it. It runs for the head
+    /// at which the order is signed, so no enrollment or evaluation can come in between.
+    pub(super) async fn check_disclosure(&self, operation: &Operation) -> Result<(), Error> {
+        let (Some(task), operation) = operation.split_task() else {
+            return Ok(());
+        };
+        let (queries, banks) = match (operation, find_query(operation)) {
+            (Operation::Enroll(banks), _) => {
+                let operator = self.to_task(task.clone())?;
+                // Unlike the chain, the settings do not grow with the number of tasks.
+                if operator.get_administration().await?.settings.training
+                    != create_training_settings()
+                {
+                    return Ok(());
+                }
+                let queries = list_earlier_queries(&operator.get_ordered_state().await?);
+                (queries, banks.iter().map(|it| it.0).collect())
+            }
+            (Operation::OpenRounds { .. }, Some(query))
+                if query.get_kind() == QueryKind::Evaluation =>
+            {
+                let roster = self
+                    .to_task(task.clone())?
+                    .get_administration()
+                    .await?
+                    .roster;
+                (vec![query], roster.banks.keys().copied().collect())
+            }
+            _ => return Ok(()),
+        };
+        self.check_readers(queries, &banks).await
+    }
+
     /// Checks that `banks` are members of each task whose model one of `queries` evaluates. A task's banks read all of its
     /// queries and results, and a further task is private.
     pub(super) async fn check_readers(
@@ -179,7 +222,8 @@ impl Operator {
             Subject::Evaluation(evaluation) => Some(evaluation.task),
             _ => None,
         });
-        for name in BTreeSet::from_iter(names) {
+        // Every bank is a member of the default task.
+        for name in BTreeSet::from_iter(names.filter(|it| it != DEFAULT_TASK_NAME)) {
             let roster = self
                 .select_task(&name)
                 .await?
