@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, fmt, str::FromStr};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::{ParseIdError, SiteId};
+use crate::{Digest, NamedTask, ParseIdError, SiteId, encoding};
 
 /// The task of a request or an order that names none.
 pub const DEFAULT_TASK_NAME: &str = "default";
@@ -57,7 +57,8 @@ pub struct Grant {
     /// The organization that holds the key. An eviction of the site revokes the key. An admin without a site counts
     /// toward no approval threshold above 1.
     pub site: Option<SiteId>,
-    /// The names of the tasks that a reader or an auditor may read; `None` is every task.
+    /// The names of the tasks that a reader or an auditor may read; `None` is every task. Every bank reads the order
+    /// with a grant, so that has the [`NamedTask::compute_alias`] of each further task, unless it is of release 0.5.
     pub tasks: Option<BTreeSet<String>>,
 }
 
@@ -71,9 +72,41 @@ impl Grant {
         }
     }
 
-    /// Returns whether the key may read the task `name`.
+    /// Returns this grant with the name of each of `tasks` in place of its alias.
+    pub fn resolve_aliases<'a>(mut self, tasks: impl Iterator<Item = &'a NamedTask>) -> Self {
+        if let Some(names) = &mut self.tasks {
+            for task in tasks {
+                if names.remove(&task.compute_alias()) {
+                    names.insert(task.name.clone());
+                }
+            }
+        }
+        self
+    }
+
+    /// Returns this grant with the alias of each of `tasks` in place of its name.
+    pub fn replace_names<'a>(mut self, tasks: impl Iterator<Item = &'a NamedTask>) -> Self {
+        if let Some(names) = &mut self.tasks {
+            for task in tasks {
+                if names.remove(&task.name) {
+                    names.insert(task.compute_alias());
+                }
+            }
+        }
+        self
+    }
+
+    /// Returns whether the key may read the task `name`, once its aliases are resolved.
     pub fn covers_task(&self, name: &str) -> bool {
         self.tasks.as_ref().is_none_or(|tasks| tasks.contains(name))
+    }
+}
+
+impl NamedTask {
+    /// Returns what stands for this task in a [`Grant`]. It is no valid name, and only who knows the id can recognize it.
+    pub fn compute_alias(&self) -> String {
+        let digest = Digest::compute(&encoding::encode(&("proofgate/task-alias/v1", self.id)));
+        format!("#{digest:.32}")
     }
 }
 

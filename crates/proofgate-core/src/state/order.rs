@@ -198,9 +198,10 @@ impl OperatorChain {
         self.charter.as_ref()?.find_key(operator).or_else(added_key)
     }
 
-    /// Returns the grant of `operator`, who may since have been revoked.
+    /// Returns the grant of `operator`, who may since have been revoked. It names the tasks that this chain shows.
     pub fn get_grant(&self, operator: Principal) -> Option<Grant> {
         let grant = self.grants.get(&operator).cloned();
+        let grant = grant.map(|it| it.resolve_aliases(self.list_tasks()));
         (self.get_key(operator)).map(|_| grant.unwrap_or(Grant::create_admin(None)))
     }
 

@@ -2,7 +2,6 @@
 
 #[path = "../support/mod.rs"]
 mod support;
-mod tasks;
 mod upgrade;
 
 use std::convert::Infallible;

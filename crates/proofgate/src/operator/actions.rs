@@ -62,7 +62,7 @@ pub enum Action {
         /// The site of the organization that holds the key; required for the roles operator and admin
         #[arg(long)]
         site: Option<u32>,
-        /// The tasks that a reader or an auditor may read [default: all]
+        /// The existing tasks that a reader or an auditor may read [default: all]
         #[arg(long, value_name = "NAMES", value_delimiter = ',')]
         tasks: Option<Vec<String>>,
     },
@@ -169,14 +169,26 @@ impl Action {
                 role,
                 site,
                 tasks,
-            } => Operation::SetOperator(
-                read_operator_key(&certificate, get_verifier(operator))?,
-                Grant {
+            } => {
+                let key = read_operator_key(&certificate, get_verifier(operator))?;
+                let mut further_tasks = Vec::new();
+                for name in tasks.iter().flatten() {
+                    further_tasks.extend(
+                        operator
+                            .select_task(name)
+                            .await?
+                            .get_session()
+                            .get_task()
+                            .cloned(),
+                    );
+                }
+                let grant = Grant {
                     role,
                     site: site.map(SiteId),
                     tasks: tasks.map(BTreeSet::from_iter),
-                },
-            ),
+                };
+                Operation::SetOperator(key, grant.replace_names(further_tasks.iter()))
+            }
             Self::SetThreshold { threshold } => {
                 // Afterwards, these orders would need approvals.
                 operator.restate_version_1().await?;

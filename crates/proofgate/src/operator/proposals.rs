@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use clap::Args;
 use proofgate_client::{Operator, Proposals};
 use proofgate_core::{
-    DEFAULT_TASK_NAME, Digest, ModelState, OperatorRole, encoding,
+    DEFAULT_TASK_NAME, Digest, Grant, ModelState, OperatorRole, encoding,
     state::{AuthorityError, Operation, OperationError, Promotion, SignedProposal},
     text::escape_text,
 };
@@ -399,6 +399,17 @@ fn print_proposal(proposal: &SignedProposal, proposals: Option<&Proposals>) -> a
             };
             (describe_differences(&old, new)?.iter())
                 .try_for_each(|it| print_line(format_args!("  changes {}", escape_text(it))))?;
+        }
+        if let (
+            Operation::SetOperator(_, grant @ Grant { tasks: Some(_), .. }),
+            Some(Proposals { state, .. }),
+        ) = (operation, proposals)
+        {
+            let created = (proposal.operations.iter()).filter_map(|it| it.split_task().0);
+            let grant = grant
+                .clone()
+                .resolve_aliases(state.operator_chain.list_tasks().chain(created));
+            print_line(format_args!("  as {}", escape_text(&grant.to_string())))?;
         }
         // JSON has one line per byte of a file.
         if let Some(change) = operation.split_task().1.find_attachment_change() {

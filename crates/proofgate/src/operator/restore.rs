@@ -153,9 +153,9 @@ impl RestoreOptions {
                 ))?;
             }
             operations.splice(1..1, list_revocations(&point, &ordered));
-            operations.extend(list_readers(&point, &ordered));
             (banks, &point.tasks[..])
         };
+        let (readers_index, mut restored_tasks) = (operations.len(), Vec::new());
         for point in tasks {
             let name = &point
                 .chain
@@ -188,6 +188,11 @@ impl RestoreOptions {
                     .chain(own)
                     .map(|it| it.to_task(Some(&task))),
             );
+            restored_tasks.push(task);
+        }
+        if point.chain.find_task().is_none() {
+            let readers = list_readers(&point, &ordered, &restored_tasks);
+            operations.splice(readers_index..readers_index, readers);
         }
         let plan = Plan {
             operations,

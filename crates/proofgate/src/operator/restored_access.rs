@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use proofgate_core::{
-    CoordinatorId, Grant, OperatorRole, Principal, Role, SiteId,
+    CoordinatorId, Grant, NamedTask, OperatorRole, Principal, Role, SiteId,
     state::{Operation, OperatorChain, OrderedState},
 };
 
@@ -43,7 +43,12 @@ pub(super) fn list_revocations(point: &RestorePoint, ordered: &OrderedState) -> 
 }
 
 /// Gives the readers and the auditors of `point` their grants, and names each that it leaves out. The founders choose who may give orders.
-pub(super) fn list_readers(point: &RestorePoint, ordered: &OrderedState) -> Vec<Operation> {
+/// `tasks` are the restored further ones.
+pub(super) fn list_readers(
+    point: &RestorePoint,
+    ordered: &OrderedState,
+    tasks: &[NamedTask],
+) -> Vec<Operation> {
     let orders = point.chain.get_orders().iter();
     let latest = BTreeMap::from_iter(orders.filter_map(|it| match &it.statement.operation {
         Operation::SetOperator(operator, grant) => Some((operator.id, (*operator, grant))),
@@ -65,8 +70,9 @@ pub(super) fn list_readers(point: &RestorePoint, ordered: &OrderedState) -> Vec<
         } else if ordered.roster.is_revoked(principal) {
             "it is revoked in this cluster"
         } else {
-            let (site, grant) = (site.flatten(), grant.clone());
-            let grant = Grant { site, ..grant };
+            let exported = point.tasks.iter().filter_map(|it| it.chain.find_task());
+            let (site, grant) = (site.flatten(), grant.clone().resolve_aliases(exported));
+            let grant = Grant { site, ..grant }.replace_names(tasks.iter());
             if current.is_none_or(|it| it.role <= OperatorRole::Auditor && it != grant) {
                 operations.push(Operation::SetOperator(operator, grant));
             }

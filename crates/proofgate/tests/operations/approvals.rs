@@ -101,6 +101,7 @@ async fn every_rpc_admits_exactly_the_operator_roles_that_include_it() {
     let cluster = cluster.start_nodes().await;
     let [coordinator, ingest] = ["coordinator-1", "ingest-1"].map(parse_principal);
     let roles = OperatorRole::ALL.map(|role| (Some(role), format!("--role {role} --site 1")));
+    crate::task_faults::create_task(&cluster, "other").await;
     let other_task = (None, "--role auditor --tasks other".into());
     let rpcs = [
         proofgate_proto::bank::ACCESS,

@@ -154,6 +154,12 @@ async fn second_task_trains_its_own_model_and_its_evidence_verifies_offline() {
     cluster.run_operator("promote 2 --tag production --task wire");
     let reader = create_operator(&cluster, 9);
     cluster.run_operator(&format_addition(&reader, "--role reader --tasks wire"));
+    let public_orders = late_bank.get_session().get_cluster().list_orders().await;
+    let public_bytes = proofgate_core::encoding::encode(&public_orders.unwrap());
+    assert!(!public_bytes.windows(4).any(|it| it == b"wire"));
+    assert_contains(&cluster.run_operator("keys"), "for the tasks \"wire\"");
+    let addition = format_addition(&reader, "--role reader --tasks wire,later");
+    shell.expect_error(&format!("proofgate operator {addition}"), "\"later\"");
     let get = "proofgate model get --tag production --output model";
     reader.expect_error(get, "may not read the task \"default\"");
     reader.run_script(&format!("{get} --task wire"));
