@@ -57,3 +57,16 @@ Another `lora_alpha` was not noticed either. **Fix:** a model that is written fr
 
 **Checked by another model:** both arguments are valid for a model that records nothing of the base or of the scaling, which includes every file of release 0.4. The first does not exclude a fix for new files.
 A model that is written from a module could record digests of its base's parameters and statistics, as it records the scaling, and `load_into` could ask for a decision if only the statistics differ.
+
+## The model records its base
+
+`get_peft_model_state_dict` returns the module's own memory, so `write_initial_model` finds that module among the live objects, and records its scalings and a fingerprint of each tensor of its base. The operator's documented program needs no change, which a new argument would have meant.
+
+A digest would refuse a base in bfloat16. A fingerprint is the norm of up to 1,024 values and four projections of them with fixed signs. `load_into` refuses a distance above 1% of the norm; rounding to bfloat16 gives 0.4% at most.
+Parameters are compared at a module's first load, since merging in every round would add up its rounding. Statistics are compared after their reset.
+
+**Cost:** a bank that brings its own base must name it in `skip`. The file shows five numbers per tensor of the operator's base. A node or a bank of release 0.5 cannot read such a file.
+
+**Open:** a base that differs by less than 1%, quantized, sharded and offloaded tensors, a Flower client, and an adapter that comes from a file or whose module no longer exists.
+
+**Tests:** `test_a_model_records_the_base_and_the_scaling_of_its_adapter`, `test_a_checkpoint_with_trained_statistics_is_no_original_base` and `test_the_recorded_base_may_be_rounded_and_wrapped`.

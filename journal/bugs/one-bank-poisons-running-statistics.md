@@ -86,7 +86,7 @@ The targets are a loss of at most 0.01 with honest banks, and of at most 0.02 wi
 5. **Every model that meets H's target loses at least 0.035 in A. Every model that meets A's target loses at least 0.038 in H.**
 
 So a rule can only choose which target to miss, and by how much, when banks differ. This does not show that .036 is the least loss on the credit data with countries. It shows that no rule removes the bug, which is a loss above the target on some data.
-It also covers the honest bank that counts only in part. Telling that bank would take a comparison with the others' statistics, which it cannot see.
+It also covers the honest bank that counts only in part.
 
 Two earlier arguments failed a check by another model. One claimed equal tensors in worlds whose weights differed, and covered one round. The other showed that the same bank costs up to 0.19 through its weights, which bounds no loss through statistics.
 

@@ -29,4 +29,20 @@ none survives `torch.from_numpy`, JAX or a file. This is [the missing proof of t
 **Checked by another model:** both arguments are valid. They cover arrays that are linked to no load, in a process that has read no model or has also read the round's, and they assume that the programs of release 0.4 must keep working.
 A required argument that names the base, like `--base`, would catch some of these mistakes, and break those programs.
 
+## Arrays that are much closer to an earlier model
+
+A required `base` would break every program, and its author would pass the round's model without a thought. So `submit` demands it only for arrays that are linked to no load, and whose distance to an earlier model is under half of that to the round's.
+The process keeps 256 values of each tensor of the first and the last 16 models that it has read. Models before a rollback do not count, nor does a step with under 16 distinct values, nor a Flower client, which could not overrule the check.
+
+The ratio comes from 48 simulated trainings in NumPy, of 5 banks and 30 rounds: digits and breast cancer, linear and with a hidden layer, a momentum of 0, 0.5 and 0.9, like and unlike banks, and 5 and 50 local steps. A training counts if any of its rounds is refused.
+
+| Ratio | Honest trainings refused | A bank that always starts from the first model is refused | A bank that is one round late is refused |
+|---|--:|--:|--:|
+| 1 | 20 | 48 | 37 |
+| 0.75 | 0 | 44 | 15 |
+| **0.5** | 0 | 37 | 10 |
+| 0.25 | 0 | 29 | 3 |
+
+The rest stays open, by the argument above.
+
 **Tests:** `python/tests/test_provenance.py`.

@@ -8,6 +8,9 @@
 
 **Fix:** A round whose evaluation fails reports no metric, since its names are unknown. A name that an evaluation has ever returned is never taken from training.
 
-**Limit:** A client whose first evaluations succeed without the name reports the training value under it.
+A client whose first evaluations succeeded without the name, as without a positive row, still reported the training value under it. The replies do not show which is meant. So a client that evaluates now reports a metric of its training only if the name
+matches `training_metrics`, by default `*train*`.
+
+**Cost:** Any other metric of the training is left out, with a warning, until the bank lists it.
 
 **Test:** `test_a_training_score_does_not_replace_a_missing_evaluation`.

@@ -9,10 +9,12 @@ import hashlib
 import logging
 import os
 import threading
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+from proofgate._base_fingerprints import check_base
 from proofgate._names import format_names
 from proofgate._sources import Source
 from proofgate._storage import is_meta_tensor, is_sharded
@@ -31,6 +33,7 @@ def reset_base_statistics(
     module: Any,
     source: Source,
     base_names: Collection[str],
+    fingerprints: Mapping[str, str],
     keep_statistics: bool,
     is_new_base: bool | None,
     task_directory: str | None,
@@ -39,7 +42,8 @@ def reset_base_statistics(
     """Give the buffers in `base_names` the values that they had at the first load of their base.
 
     If its parameters have changed too, only `is_new_base` can tell rounding from another base.
-    Each task's directory has its own record, which only a load that `is_bank` writes.
+    Each task's directory has its own record, which only a load that `is_bank` writes. The values
+    must have the model's `fingerprints`, unless the bank keeps its own.
     """
     names = {id(source.tensors[name]): name for name in source.buffer_names if name in base_names}
     buffers = {
@@ -88,6 +92,9 @@ def reset_base_statistics(
             " another dtype has rounded, pass is_new_base=False to reset the statistics. If you"
             " have loaded another base, pass is_new_base=True once to keep them"
         )
+    original_tensors = source.tensors | {name: it[1] for name, it in originals.items()}
+    if not keep_statistics:
+        check_base(fingerprints, replace(source, tensors=original_tensors), buffers)
     for name, (records, key, buffer) in buffers.items():
         records[key] = originals[name]
         # Writing equal values would copy the pages of a mapped checkpoint.

@@ -10,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from proofgate._base_fingerprints import check_base
 from proofgate._base_statistics import reset_base_statistics
 from proofgate._checkpoints import find_conversion
 from proofgate._constants import list_batch_norm_statistics
@@ -36,6 +37,8 @@ class _ModuleState:
     history: LoadHistory
     loads: dict[Hashable, Load] = field(default_factory=dict)
     """The last one for each task and adapter."""
+    base: Mapping[str, str] | None = None
+    """The fingerprints with which its PEFT base was last compared."""
 
 
 _modules: dict[int, _ModuleState] = {}
@@ -97,9 +100,21 @@ def load_model(
             )
         base_names = module_only - own_source.adapter_aliases.keys()
         base_names = {name for name in base_names if not matches_pattern(name, skip)}
+        fingerprints = matcher.native.get_base_fingerprints()
+        if id(module) in _modules and not is_new_base and _modules[id(module)].base == fingerprints:
+            fingerprints = {}  # Merging an adapter in every round rounds the base ever further.
+        check_base(fingerprints, own_source, base_names & own_source.frozen_names)
         reset_base_statistics(
-            module, own_source, base_names, keep_statistics, is_new_base, directory, bool(origin)
+            module,
+            own_source,
+            base_names,
+            matcher.native.get_base_fingerprints(),
+            keep_statistics,
+            is_new_base,
+            directory,
+            bool(origin),
         )
+        _get_module_state(module).base = matcher.native.get_base_fingerprints()
 
     native, is_tree = matcher.native, isinstance(module, Mapping)
     if is_tree:

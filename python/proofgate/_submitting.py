@@ -44,8 +44,8 @@ def encode_trained(
     read_saved_loads: Callable[[], Sequence[Load]],
     weights: Weights,
     dtype_name: str | None,
-) -> list[EncodedTensor]:
-    """Encode `weights` for a submission.
+) -> tuple[list[EncodedTensor], bool]:
+    """Encode `weights` for a submission, and return whether they belong to a loaded module or dict.
 
     `own_loads` were made through the round's `Model`, and the saved loads by other processes.
     """
@@ -107,13 +107,14 @@ def encode_trained(
         dtype_name,
     )
     trained_names = {name for name in matcher.names if matcher.get_role(name) == "trained"}
-    return remove_start_rounding(
+    encoded = remove_start_rounding(
         encoded,
         lambda name: matcher.copy_array(name) if name in trained_names else None,
         loaded_dtypes,
         dtype_name,
         bool(loaded_dtypes) and _may_be_exact(matcher, resolution),
     )
+    return encoded, resolution.is_linked
 
 
 def _resolve_weights(

@@ -70,14 +70,16 @@ def run_client(
     skip: Sequence[str] = (),
     reset: Sequence[str] = (),
     training_dtype: Any = None,
+    training_metrics: Sequence[str] = ("*train*",),
 ) -> list[Receipt]:
     """Train with `client` in `round_count` rounds of `task`, or in all, and return the receipts.
 
     Each round sends the train message of Flower's FedAvg. Its config has the task's attached
     settings, then `train_config`, which overrides them, and "server-round".
     If the operator has declared metrics, the evaluate message comes first, and the declared ones
-    among the metrics of both replies are reported; none if the evaluation fails. `node_config` and
-    `run_config` go into the `Context`. With `keep_statistics`, the client gets its own running
+    among its metrics are reported; none if it fails. Those of the train reply are added if their
+    names match a pattern in `training_metrics`, or if the client has no evaluation. `node_config`
+    and `run_config` go into the `Context`. With `keep_statistics`, the client gets its own running
     statistics back, until the operator replaces the model.
 
     The client also gets its own arrays back if they are local, or match a pattern in `skip`; they
@@ -99,11 +101,13 @@ def run_client(
     options = {} if training_dtype is None else {"training_dtype": training_dtype}
     history = LoadHistory()
     evaluated_names: set[str] = set()
+    omitted_names: set[str] = set()  # The training metrics that have had their warning.
     renamed_names: set[str] = set()  # Those whose name in a reply has matched `skip`.
     receipts = []
     for training_round in bank.iterate_rounds(round_count, task=task):
         model, number = training_round.model, training_round.number
         model._directory = None  # The client trains these arrays, whatever other processes load.
+        model._is_named_base = True
         settings = training_round.settings
         order = _find_order(model, tensor_names)
         arrays = model.convert_to_initial_dtypes()
@@ -129,9 +133,11 @@ def run_client(
                 continue
             arrays |= {name: own_arrays[name] for name in new_names & own_arrays.keys()}
         evaluation: _Metrics | None = {}
+        has_evaluation = False
         if training_round.metric_ranges:
             try:
                 evaluation = exchange.evaluate({**settings, **(evaluate_config or {})})
+                has_evaluation, evaluation = evaluation is not None, evaluation or {}
             except _NoResultError as error:
                 _log_failure(f"round {number} gets no metrics", error)
                 evaluation = None
@@ -177,6 +183,16 @@ def run_client(
                 trained[name] = model[name]
         # A score on the training rows must not stand in for a missing one on held-out rows.
         metrics = {name: metrics[name] for name in metrics.keys() - evaluated_names}
+        for name in sorted(metrics.keys() & training_round.metric_ranges) if has_evaluation else ():
+            if not matches_pattern(name, list_patterns(training_metrics)):
+                del metrics[name]
+                if name not in omitted_names:
+                    omitted_names.add(name)
+                    _logger.warning(
+                        'metric "%s" is not reported, since only the training has returned it;'
+                        " if it is meant to describe the training, list it in training_metrics",
+                        name,
+                    )
         metrics = {} if evaluation is None else metrics | evaluation
         metrics = _select_metrics(metrics, training_round.metric_ranges)
         try:
@@ -318,20 +334,20 @@ class _Exchange:
             names = self._require_order(len(names))
         return dict(zip(names, records[0].to_numpy_ndarrays(), strict=True)), metrics
 
-    def evaluate(self, config: _Config) -> _Metrics:
-        """Return no metrics if the client has no function for evaluation."""
+    def evaluate(self, config: _Config) -> _Metrics | None:
+        """Return None if the client has no function for evaluation."""
         if self._has_client_function():
             instruction = EvaluateIns(self._encode_list(), self._complete_config(config))
             content = recorddict_compat.evaluateins_to_recorddict(instruction, keep_input=False)
             reply = self._send(MessageType.EVALUATE, content)
             result = recorddict_compat.recorddict_to_evaluateres(reply)
             if result.status.code == Code.EVALUATE_NOT_IMPLEMENTED:
-                return {}
+                return None
             _check_result(result.status, result.num_examples)
             return {"loss": result.loss, **result.metrics}
 
         if "evaluate.default" not in self.app._registered_funcs:
-            return {}
+            return None
         return _read_metrics(self._send(MessageType.EVALUATE, self._encode_message(config)))
 
     def fetch_own_arrays(self) -> _Arrays:

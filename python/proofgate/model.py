@@ -9,6 +9,7 @@ from typing import Any, BinaryIO, Literal
 from numpy.typing import NDArray
 
 from proofgate import _native
+from proofgate._base_fingerprints import describe_adapter, find_adapter_owner
 from proofgate._kept import Origin
 from proofgate._keras import is_keras_model
 from proofgate._keras_labels import check_branches_known, check_labels_known, select_full_labels
@@ -26,6 +27,7 @@ from proofgate._provenance import (
 )
 from proofgate._roles import check_written_roles, record_local_roles, record_samples
 from proofgate._sources import Source, find_ties, is_module_state, list_positions, read_source
+from proofgate._stale_arrays import check_not_stale, record_trained_samples
 from proofgate._submitting import encode_trained
 from proofgate._tensors import (
     EncodedTensor,
@@ -50,6 +52,7 @@ class Model(Mapping[str, NDArray[Any]]):
         self._native, self._origin, self._matcher = native, origin, Matcher(native)
         self._bank_key = origin.bank.get_key() if origin else None
         self._directory, self._is_read_saved = directory, False
+        self._is_named_base = False  # Whether the caller has said that it trains from this model.
         self._loads: dict[Hashable, Load] = {}
         self._arrays: dict[str, NDArray[Any]] = {}
 
@@ -164,6 +167,8 @@ class Model(Mapping[str, NDArray[Any]]):
     def _record_read(self, *, is_saved: bool, is_exact: bool = True) -> None:
         record_read(self._bank_key, self.hash, is_exact)
         record_samples(self._matcher)
+        if self._origin:
+            record_trained_samples(self._matcher, self._origin)
         if is_saved and not self._is_read_saved:
             self._is_read_saved = True
             save_load(self._native, self._directory, None)
@@ -179,7 +184,7 @@ class Model(Mapping[str, NDArray[Any]]):
             check_model_was_read(
                 self._bank_key, self.hash, is_module, lambda: read_loads() is not None
             )
-        return encode_trained(
+        tensors, is_linked = encode_trained(
             self._matcher,
             self._bank_key,
             list(self._loads.values()),
@@ -187,6 +192,9 @@ class Model(Mapping[str, NDArray[Any]]):
             weights,
             dtype_name,
         )
+        if self._origin and not (is_linked or self._is_named_base):
+            check_not_stale(self._matcher, self._origin, tensors)
+        return tensors
 
 
 def write_initial_model(
@@ -202,7 +210,8 @@ def write_initial_model(
     The arrays of a list are named "0", "1" and so on, as in Flower; a list that does not show which
     arrays are running statistics raises `InvalidTensorError`. Integer tensors are excluded from
     training, as is each name that matches a pattern in `exclude`. Quantized weights are left out:
-    each bank loads those itself.
+    each bank loads those itself. For `get_peft_model_state_dict` of a module that still exists, the
+    file records the base and the scaling, and `load_into` refuses others.
 
     `roles` maps patterns to "shared", "frozen", "local", "statistic", "variance", "variance:MEAN",
     "input", "scaling:FACTOR" or "tied:SOURCE", which docs/model-files.md defines. A tensor that
@@ -233,6 +242,8 @@ def _encode_own_tensor(model: Model, name: str) -> EncodedTensor:
 
 def _import_source(source: Source, patterns: list[str], roles: Mapping[str, str]) -> _native.Model:
     check_labels_known(source.labels)
+    owner = find_adapter_owner(source)
+    scalings, base = describe_adapter(source, owner) if owner else ({}, {})
     local_patterns = [pattern for pattern, role in roles.items() if role == "local"]
     table_names = {name for name, kind in source.kinds.items() if kind == "table"}
     full_labels = select_full_labels(
@@ -260,7 +271,8 @@ def _import_source(source: Source, patterns: list[str], roles: Mapping[str, str]
         excluded_patterns=patterns,
         roles=list(roles.items()),
         kinds={name: str(kind) for name, kind in source.kinds.items()},
-        labels=source.labels | full_labels,
+        labels=source.labels | full_labels | scalings,
+        base=base,
         excluded_names=source.frozen_names,
         parameter_names=source.parameter_names,
         buffer_names=source.buffer_names,

@@ -55,6 +55,7 @@ impl Model {
         roles: Vec<(String, String)>,
         kinds: BTreeMap<String, String>,
         labels: BTreeMap<String, String>,
+        base: BTreeMap<String, String>,
         excluded_names: BTreeSet<String>,
         parameter_names: BTreeSet<String>,
         buffer_names: BTreeSet<String>,
@@ -76,6 +77,7 @@ impl Model {
             roles: parse_roles(roles)?,
             kinds: kinds.collect::<PyResult<_>>()?,
             labels,
+            base,
             excluded_names,
             parameter_names,
             buffer_names,
@@ -178,6 +180,10 @@ impl Model {
 
     fn is_declared_local(&self, name: &str) -> bool {
         self.0.is_declared_local(name)
+    }
+
+    fn get_base_fingerprints(&self) -> &BTreeMap<String, String> {
+        self.0.get_base_fingerprints()
     }
 
     fn get_labels(&self) -> &BTreeMap<String, String> {

@@ -243,7 +243,42 @@ def test_other_statistics_in_a_new_task_need_a_decision(select_task, is_new_base
     assert network(ROWS).equal(expected)
 
 
-@pytest.mark.xfail(strict=True, reason="the file of an adapter records nothing of its base")
+@pytest.mark.xfail(strict=True, reason="an adapter without its module shows nothing of its base")
 def test_known_issue_another_base_is_refused(model):
     with pytest.raises(proofgate.InvalidTensorError):
         model.load_into(create_network(1))
+
+
+@pytest.fixture
+def recorded_model(tmp_path):
+    network = create_network(saved_modules=["2"])
+    adapter = peft.get_peft_model_state_dict(network)
+    model = proofgate.write_initial_model(tmp_path / "model", adapter)
+    return proofgate.write_initial_model(tmp_path / "copy", model)
+
+
+def test_a_model_records_the_base_and_the_scaling_of_its_adapter(recorded_model):
+    with pytest.raises(proofgate.InvalidTensorError, match="other values in .*0.base_layer.weight"):
+        recorded_model.load_into(create_network(1, ["2"]))
+    with pytest.raises(proofgate.InvalidTensorError, match="scaling 8.0, expected 4.0"):
+        recorded_model.load_into(create_network(0, ["2"], lora_alpha=16))
+    recorded_model.load_into(create_network(1, ["2"]), skip=["*.base_layer.*", "*.running_*"])
+
+
+def test_a_checkpoint_with_trained_statistics_is_no_original_base(recorded_model):
+    network = change_statistics(create_network(0, ["2"]))
+    with pytest.raises(proofgate.InvalidTensorError, match="other values in .*running_mean"):
+        recorded_model.load_into(network)
+    recorded_model.load_into(network, keep_statistics=True)
+
+
+@pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16, torch.float64])
+@pytest.mark.parametrize("wrap_network", [lambda it: it, nn.DataParallel])
+def test_the_recorded_base_may_be_rounded_and_wrapped(recorded_model, dtype, wrap_network):
+    network, other = (create_network(seed, ["2"]) for seed in (0, 1))
+    nn.init.normal_(network.get_base_model()[2].original_module.weight)
+    recorded_model.load_into(wrapper := wrap_network(network.to(dtype)))
+    change_statistics(network.float())
+    recorded_model.load_into(wrapper, is_new_base=False)
+    with pytest.raises(proofgate.InvalidTensorError, match="other values"):
+        recorded_model.load_into(wrap_network(other.to(dtype)))

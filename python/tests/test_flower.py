@@ -294,7 +294,12 @@ def test_tied_arrays_with_different_noise_are_averaged(tmp_path):
 
 @pytest.mark.parametrize(
     ("evaluations", "expected"),
-    [([None], {}), ([{"auc": 0.6}, {}], {"steps": 5}), ([{"auc": 0.6}], {"auc": 0.6, "steps": 5})],
+    [
+        ([None], {}),
+        ([{}], {"steps": 5}),
+        ([{"auc": 0.6}, {}], {"steps": 5}),
+        ([{"auc": 0.6}], {"auc": 0.6, "steps": 5}),
+    ],
 )
 def test_a_training_score_does_not_replace_a_missing_evaluation(tmp_path, evaluations, expected):
     class Client(NumPyClient):
@@ -307,7 +312,7 @@ def test_a_training_score_does_not_replace_a_missing_evaluation(tmp_path, evalua
     model = proofgate.write_initial_model(tmp_path / "model", [np.zeros(1)])
     bank = ScriptedBank(model, [None] * (len(evaluations) - 1))
     bank.metric_ranges = {"auc": (0, 1), "steps": (0, 10)}
-    assert len(run_client(bank, Client())) == len(evaluations)
+    assert len(run_client(bank, Client(), training_metrics="steps")) == len(evaluations)
     assert bank.metrics == expected
 
 

@@ -167,6 +167,27 @@ def test_known_issue_new_arrays_from_an_earlier_model_are_refused(create_model):
     assert_refused(current, trained)
 
 
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_arrays_that_are_much_closer_to_an_earlier_model_need_their_base(
+    create_model, tmp_path, is_rolled_back
+):
+    start, step, change = np.random.default_rng(0).normal(size=(3, 1000)).astype("f4")
+    bank = SimpleNamespace(get_key=lambda: str(tmp_path), has_replacement=lambda *_: is_rolled_back)
+    for ended_round in range(30):
+        native = create_model({"weight": start + ended_round * step})._native
+        model = proofgate.Model(native, Origin(bank, ended_round))
+        model._encode_trained({"weight": model["weight"] - step + change})
+    stale = {"weight": start + change}
+    if not is_rolled_back:
+        with pytest.raises(proofgate.InvalidTensorError, match="model after round (0|1.) .* base"):
+            model._encode_trained(stale)
+        training_round = SimpleNamespace(model=model, _submit_tensors=lambda *_: None)
+        with pytest.raises(proofgate.InvalidTensorError, match="come from model"):
+            proofgate.Round.submit(training_round, stale, base=create_model(stale))
+        proofgate.Round.submit(training_round, stale, base=model)
+    assert len(model._encode_trained(stale)) == 1
+
+
 def test_own_statistics_may_have_started_from_an_earlier_model(create_model):
     earlier, current, network = (nn.BatchNorm1d(2) for _ in range(3))
     current.running_mean += 1

@@ -10,6 +10,7 @@ use serde_json::json;
 use crate::{Dtype, ModelError, Normalization};
 
 const FORMAT_KEY: &str = "format";
+const BASE_KEY: &str = "proofgate.base";
 const DTYPES_KEY: &str = "proofgate.dtypes";
 const EXCLUDED_KEY: &str = "proofgate.excluded";
 const INPUTS_KEY: &str = "proofgate.inputs";
@@ -25,7 +26,7 @@ const VERSION_KEY: &str = "proofgate.version";
 pub(crate) enum Version {
     /// Records only the excluded names, among which are the running statistics.
     One,
-    /// Stored as version 3 if it has roles, labels or inputs.
+    /// Stored as version 3 if it has roles, labels, inputs or a base.
     #[default]
     Two,
 }
@@ -82,6 +83,8 @@ pub(crate) struct Annotations {
     pub roles: BTreeMap<String, ExcludedRole>,
     /// What distinguishes a tensor from others of its shape, if they are matched by position, or the scaling of an adapter.
     pub labels: BTreeMap<String, String>,
+    /// For an adapter, a fingerprint of each tensor of its base, which the model lacks.
+    pub base: BTreeMap<String, String>,
     /// The statistics that were declared to normalize inputs.
     pub inputs: BTreeSet<String>,
     /// The tensors in the framework's order, as indices into the sorted names. Empty if unknown.
@@ -119,6 +122,9 @@ impl Annotations {
         if get_value(header, VERSION_KEY) == Some("3") {
             annotations.labels = read_json(header, LABELS_KEY, "object of labels")?;
             annotations.roles = read_json(header, ROLES_KEY, "object of roles")?;
+            if get_value(header, BASE_KEY).is_some() {
+                annotations.base = read_json(header, BASE_KEY, "object of fingerprints")?;
+            }
             if get_value(header, INPUTS_KEY).is_some() {
                 annotations.inputs = read_json(header, INPUTS_KEY, "array of names")?;
             }
@@ -141,10 +147,17 @@ impl Annotations {
                 (VERSION_KEY, "2".into()),
             ]),
         };
+        if !self.base.is_empty() {
+            metadata.insert(BASE_KEY, write_json(&self.base));
+        }
         if !self.inputs.is_empty() {
             metadata.insert(INPUTS_KEY, write_json(&self.inputs));
         }
-        if !(self.labels.is_empty() && self.roles.is_empty() && self.inputs.is_empty()) {
+        if !(self.labels.is_empty()
+            && self.roles.is_empty()
+            && self.inputs.is_empty()
+            && self.base.is_empty())
+        {
             metadata.extend([
                 (LABELS_KEY, write_json(&self.labels)),
                 (ROLES_KEY, write_json(&self.roles)),

@@ -27,6 +27,8 @@ pub struct ImportOptions {
     pub kinds: BTreeMap<String, TensorKind>,
     /// Texts that the model records for tensors, by which a framework tells like layers apart.
     pub labels: BTreeMap<String, String>,
+    /// For an adapter, texts that the model records for the tensors of its base, by which a framework recognizes them.
+    pub base: BTreeMap<String, String>,
     /// Excludes these tensors.
     pub excluded_names: BTreeSet<String>,
     /// Tensors that are not statistics, whatever their names.
@@ -133,6 +135,7 @@ impl Model {
     ) -> Result<Self, ModelError> {
         let mut annotations = Annotations {
             labels: options.labels.clone(),
+            base: options.base.clone(),
             ..Annotations::default()
         };
         if options.is_ordered {
@@ -175,6 +178,7 @@ fn read_options(
             }
             options.statistics = recorded.statistics;
             options.tied = recorded.tied;
+            annotations.base = recorded.base;
             annotations.dtypes = recorded.dtypes;
             annotations.inputs = recorded.inputs;
             annotations.labels = recorded.labels;

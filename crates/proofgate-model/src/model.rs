@@ -121,6 +121,11 @@ impl Model {
         &self.layout.annotations.tied
     }
 
+    /// Returns what an adapter records of its base; see [`crate::ImportOptions::base`].
+    pub fn get_base_fingerprints(&self) -> &BTreeMap<String, String> {
+        &self.layout.annotations.base
+    }
+
     /// Returns the label of each tensor that has one; see [`crate::ImportOptions::labels`].
     pub fn get_labels(&self) -> &BTreeMap<String, String> {
         &self.layout.annotations.labels
