@@ -31,6 +31,10 @@ has every retained proof. The files are read before anything is deleted at a sta
 
 Held rounds may take as much space as stays free, so half of what was free. That needs no setting, and yields as the disk fills with anything else. A threshold in percent of the disk would hold nothing on a large, mostly full shared disk.
 
-The file of a round is not synced, since it is written while banks download the result. A power loss of all coordinators can therefore release the rounds of the last half minute, if they have expired by then.
+The file of a round was at first not synced, so a power loss of all coordinators released the rounds of the last half minute. A second loop now syncs it right after its write. In the loop that selects the rounds, a slow sync would have let fast rounds expire unselected.
+That costs two syncs per round while a follower is known (`held_rounds_survive_a_power_loss_of_all_coordinators`).
+
+A follower's progress was at first kept under its key and the text of `--to`, so two machines with one path overwrote each other's. A directory now has a file of random bytes, which counts together with its inode, and a bucket counts with its endpoint
+(`follower_releases_no_round_of_another_archive_with_the_same_path`). An object in the bucket could not be read while the store is down, and the name of the host changes with every pod.
 
 A salvage reads these files too. The first version did not, and a model tester got 8 to 10 of 300 audit bundles from intact disks.

@@ -7,4 +7,4 @@
 - **Not taken:** A gap whenever no identity directory is given would be reported for every archive and every old volume, and teach operators to pass `--accept-gaps`.
 - **Test:** `salvage::lost_log_records_are_reported_and_stop_a_restore`.
 - **Cost:** One more file write per order and coordinator, which the order does not wait for.
-- **Limit:** A directory of release 0.4, or `raft/` alone, has no copy.
+- **Without a copy,** as in a directory of release 0.4 or `raft/` alone, the latest log is a gap unless a second log ends at the same entry. An archive has no log, so it gets no such gap. The test is `salvage_of_a_log_that_is_cut_between_two_records_reports_its_lost_order`.

@@ -1,10 +1,10 @@
 //! The rounds that this coordinator keeps for the followers of archives, and its files of them.
 //!
-//! The file of a round is not synced, since it is written while banks download the round's result.
+//! The file of a round is synced apart from its write, so that a slow disk does not delay the selection of the next round.
 
 use std::{
     collections::BTreeMap,
-    fs,
+    fs::{self, File},
     io::{self, ErrorKind},
     path::{Path, PathBuf},
     sync::Arc,
@@ -115,26 +115,55 @@ impl HeldRoundStore {
     /// Makes the files of `task`, which are those of `previous`, those of its held rounds.
     pub fn save_rounds(&self, task: TaskId, previous: &HeldRounds) -> io::Result<()> {
         let rounds = self.get_rounds(task);
-        let get_path = |number| self.directory.join(format!("{task}-{number}"));
         for number in previous.keys().filter(|it| !rounds.contains_key(it)) {
-            match fs::remove_file(get_path(number)) {
+            match fs::remove_file(self.get_round_path(task, *number)) {
                 Err(error) if error.kind() == ErrorKind::NotFound => {}
                 result => result?,
             }
         }
-        for (number, round) in rounds.iter() {
-            if previous
-                .get(number)
-                .is_none_or(|it| !Arc::ptr_eq(it, round))
-            {
-                fs::write(
-                    get_path(number),
-                    encoding::encode_versioned(FORMAT_VERSION, round),
-                )?;
-            }
+        for (&number, round) in list_new_rounds(&rounds, previous) {
+            let bytes = encoding::encode_versioned(FORMAT_VERSION, round);
+            fs::write(self.get_round_path(task, number), bytes)?;
         }
         Ok(())
     }
+
+    /// Makes the files of the `saved` rounds of `task` durable, except those of `synced`, which are.
+    pub fn sync_rounds(
+        &self,
+        task: TaskId,
+        saved: &HeldRounds,
+        synced: &HeldRounds,
+    ) -> io::Result<()> {
+        let mut has_new_file = false;
+        for (&number, _) in list_new_rounds(saved, synced) {
+            match File::open(self.get_round_path(task, number)) {
+                // The round has been released.
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                file => file?.sync_data()?,
+            }
+            has_new_file = true;
+        }
+        if has_new_file {
+            File::open(&self.directory)?.sync_all()?;
+        }
+        Ok(())
+    }
+
+    fn get_round_path(&self, task: TaskId, round: u64) -> PathBuf {
+        self.directory.join(format!("{task}-{round}"))
+    }
+}
+
+fn list_new_rounds<'a>(
+    rounds: &'a HeldRounds,
+    previous: &'a HeldRounds,
+) -> impl Iterator<Item = (&'a u64, &'a Arc<HeldRound>)> {
+    (rounds.iter()).filter(|(number, round)| {
+        previous
+            .get(number)
+            .is_none_or(|it| !Arc::ptr_eq(it, round))
+    })
 }
 
 /// Decodes the file of a round, without verifying it.

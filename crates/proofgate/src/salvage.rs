@@ -123,6 +123,16 @@ impl SalvageOptions {
             consortium.task.is_none() || chain.find_task().is_some(),
             "no directory has the orders up to the creation of the task"
         );
+        // All tasks have the same orders.
+        if let Some(directory) = stored
+            .find_unconfirmed_log()
+            .filter(|_| consortium.task.is_none() || self.task.is_some())
+        {
+            gaps.push(format!(
+                "any order after the end of the log in {}, which may be cut: no order-record and no other log confirms that end. Add a coordinator's identity directory",
+                directory.display()
+            ));
+        }
         let mut lasting =
             writer.list_lasting_gaps(salvage.state.certificates.len(), chain.get_orders());
         lasting.retain(|gap| !gaps.contains(gap));

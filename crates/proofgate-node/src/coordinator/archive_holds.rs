@@ -3,11 +3,11 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use proofgate_core::state::ArchiveProgress;
+use proofgate_core::state::{ArchiveProgress, HeldRounds};
 use proofgate_proto::operator::ReportArchived;
 use proofgate_transport::{Peer, Status};
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     time::{Instant, sleep},
 };
 
@@ -66,8 +66,39 @@ impl ArchiveHolds {
         Ok(())
     }
 
-    /// Selects the held rounds whenever one ends. That is at least one round before it expires.
     pub async fn hold_rounds(self: Arc<Self>) -> Infallible {
+        let task = self.node.consortium.get_task_id();
+        let saved = watch::Sender::new(self.node.held_rounds.get_rounds(task));
+        tokio::select! {
+            never = self.select_rounds(&saved) => never,
+            never = self.sync_rounds(saved.subscribe()) => never,
+        }
+    }
+
+    /// Makes the files of the `saved` rounds durable.
+    async fn sync_rounds(&self, mut saved: watch::Receiver<Arc<HeldRounds>>) -> Infallible {
+        let (task, mut synced) = (self.node.consortium.get_task_id(), Arc::default());
+        loop {
+            let (store, rounds) = (
+                self.node.held_rounds.clone(),
+                saved.borrow_and_update().clone(),
+            );
+            let previous = Arc::clone(&synced);
+            match run_blocking(move || store.sync_rounds(task, &rounds, &previous).map(|()| rounds))
+                .await
+            {
+                Ok(rounds) => synced = rounds,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot sync the rounds that a follower has yet to archive")
+                }
+            }
+            _ = saved.changed().await;
+        }
+    }
+
+    /// Selects the held rounds whenever one ends, and writes those that are not `saved`. That is at least one round
+    /// before it expires.
+    async fn select_rounds(&self, saved: &watch::Sender<Arc<HeldRounds>>) -> Infallible {
         let (store, task) = (&self.node.held_rounds, self.node.consortium.get_task_id());
         loop {
             let previous = store.get_rounds(task);
@@ -81,7 +112,7 @@ impl ArchiveHolds {
                 (state.certificates.len() as u64, rounds)
             };
             if !(rounds.is_empty() && previous.is_empty()) {
-                let (node, store) = (self.node.clone(), store.clone());
+                let (node, store, saved) = (self.node.clone(), store.clone(), saved.clone());
                 let update = move || {
                     let disk = rustix::fs::statvfs(node.get_cluster_directory())?;
                     let is_full = failpoint::trigger("held_rounds_space");
@@ -91,9 +122,10 @@ impl ArchiveHolds {
                         disk.f_bavail * disk.f_frsize
                     };
                     let dropped = store.replace_rounds(task, rounds, free_bytes);
-                    store
-                        .save_rounds(task, &previous)
-                        .map(|()| dropped.filter(|it| previous.contains_key(it)))
+                    let saved_rounds = saved.borrow().clone();
+                    store.save_rounds(task, &saved_rounds)?;
+                    saved.send_replace(store.get_rounds(task));
+                    std::io::Result::Ok(dropped.filter(|it| previous.contains_key(it)))
                 };
                 match run_blocking(update).await {
                     Ok(None) => {}

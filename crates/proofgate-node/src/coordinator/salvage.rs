@@ -44,6 +44,7 @@ pub struct SalvagedFiles {
     proofs: ProofIndex,
     /// The directory of each log, and its extent.
     logs: Vec<(PathBuf, LogExtent)>,
+    has_order_record: bool,
     /// By task, the latest round after which a file of bodies or of the history is named, and that file.
     latest_round_files: BTreeMap<Option<TaskId>, Option<(u64, PathBuf)>>,
 }
@@ -121,10 +122,14 @@ impl SalvagedFiles {
                 let restart = decode_restart(skip_checksum(read_readable_blocks(path)?))?;
                 ClusterState::decode(restart.state)?.to_cluster_transcript(false)
             }
-            ORDER_FILE_NAME => Transcript {
-                orders: salvage_orders(&read_readable_blocks(path)?)?,
-                ..Transcript::default()
-            },
+            ORDER_FILE_NAME => {
+                let orders = salvage_orders(&read_readable_blocks(path)?)?;
+                self.has_order_record = true;
+                Transcript {
+                    orders,
+                    ..Transcript::default()
+                }
+            }
             RECORD_FILE_NAME => Record::decode(&read_readable_blocks(path)?)?.to_transcript(),
             _ if path
                 .parent()
@@ -186,6 +191,18 @@ impl SalvagedFiles {
                 )
             });
         damaged.chain(later).collect()
+    }
+
+    /// Returns the directory of the latest log, if no other file confirms its end. A log that is cut between two records
+    /// looks intact.
+    pub fn find_unconfirmed_log(&self) -> Option<&Path> {
+        let (directory, latest) = self.logs.iter().max_by_key(|(_, log)| log.end)?;
+        let copy_count = self
+            .logs
+            .iter()
+            .filter(|(_, log)| log.end == latest.end)
+            .count();
+        (!self.has_order_record && !latest.is_damaged && copy_count == 1).then_some(directory)
     }
 
     /// Lists the hashes that name a file or the result of a step record, intact or not.

@@ -20,7 +20,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use proofgate_client::{Error, Operator};
-use proofgate_core::{DEFAULT_TASK_NAME, Digest};
+use proofgate_core::DEFAULT_TASK_NAME;
 use proofgate_proto::operator::ReportArchived;
 use tokio::{
     sync::watch,
@@ -228,12 +228,12 @@ impl ArchiveOptions {
 
     /// Follows the task of `operator`, and each further one from its creation on. None waits for another.
     async fn follow_tasks(&self, operator: Operator, metrics: &TaskMetrics) -> anyhow::Result<()> {
-        // A second name for one archive would hold its rounds until the first is retired.
-        let name = match self.location.contains("://") {
-            true => self.location.clone(),
-            false => std::path::absolute(&self.location)?.display().to_string(),
+        let archive = loop {
+            match Store::identify_archive(&self.location).await {
+                Ok(archive) => break archive,
+                Err(error) => wait_for_retry(error).await?,
+            }
         };
-        let archive = Digest::compute(name.trim_end_matches('/').as_bytes());
         let follow = async |operator: Operator| {
             let metrics = metrics
                 .0

@@ -1,6 +1,10 @@
 //! The objects of one task, in a directory or in an S3 bucket.
 
-use std::{fs::DirBuilder, os::unix::fs::DirBuilderExt, path::PathBuf};
+use std::{
+    fs::DirBuilder,
+    os::unix::fs::{DirBuilderExt, MetadataExt},
+    path::PathBuf,
+};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
@@ -12,7 +16,7 @@ use object_store::{
     prefix::PrefixStore,
 };
 use proofgate_client::refuse_url;
-use proofgate_core::TaskId;
+use proofgate_core::{Digest, TaskId, encoding};
 use proofgate_transport::pki::sync_directory;
 
 use crate::{
@@ -25,6 +29,8 @@ const PART_BYTES: usize = 1 << 30;
 /// The limit on one request, which may carry a model of 4 GiB.
 const DEFAULT_TIMEOUT: &str = "10m";
 const MAX_RETRY_COUNT: usize = 4;
+/// Random bytes that tell a directory from one with the same path on another machine.
+const ID_FILE_NAME: &str = ".archive-id";
 
 pub struct Store {
     backend: Backend,
@@ -59,6 +65,27 @@ impl Store {
         };
         let location = format!("{}/{task}", location.trim_end_matches('/'));
         Ok(Self { backend, location })
+    }
+
+    /// Returns the name under which the coordinators keep the progress of the archive at `location`. It needs no access
+    /// to a bucket, so a follower can report while that is down.
+    pub async fn identify_archive(location: &str) -> anyhow::Result<Digest> {
+        let store = Self::open(location, "")?;
+        let identity = match &store.backend {
+            Backend::Directory(root) => {
+                let id = Bytes::from_owner(rand::random::<[u8; 16]>());
+                store.create_object(ID_FILE_NAME, id).await?;
+                // A copy of the directory has the same file under another inode.
+                let inode = root.join(ID_FILE_NAME).metadata()?.ino();
+                encoding::encode(&(store.read_object(ID_FILE_NAME).await?, inode))
+            }
+            Backend::Bucket(_) => {
+                let endpoint =
+                    AmazonS3Builder::from_env().get_config_value(&AmazonS3ConfigKey::Endpoint);
+                encoding::encode(&(endpoint, &store.location))
+            }
+        };
+        Ok(Digest::compute(&identity))
     }
 
     /// Lists the tasks of any cluster that have objects under `location`.

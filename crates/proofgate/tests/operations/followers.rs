@@ -2,6 +2,7 @@
 
 use std::{fs, time::Duration};
 
+use proofgate_client::Bank;
 use proofgate_core::{Role, RoundSettings};
 use proofgate_sim::cluster::PortReservation;
 
@@ -10,6 +11,7 @@ use crate::{
     support::{
         DIMENSION, TIMEOUT, assert_contains,
         cluster::{TestCluster, create_settings},
+        command::Shell,
         wait_until, write_model,
     },
     task_faults::{complete_round, create_task},
@@ -200,4 +202,61 @@ async fn order_is_archived_while_an_update_waits_for_a_download() {
     })
     .await;
     shell.run_script("! ls archive/*/blobs/*");
+}
+
+/// Starts a cluster whose task `wire` retains one round, and that knows a follower of `archive`, which has stopped.
+async fn start_with_stopped_follower(cluster: TestCluster) -> (TestCluster, Shell, Vec<Bank>) {
+    let cluster = cluster.start_nodes().await;
+    let shell = cluster.operator_shell.with_variable("ARCHIVE", "archive");
+    let wire = create_task(&cluster, "wire").await;
+    shell.write_file("brief.toml", "retained_rounds = 1");
+    cluster.run_operator("configure brief.toml --task wire");
+    cluster.run_operator("resume --task wire");
+    let mut follower = Follower::start(&shell);
+    wait_until("every coordinator knows the follower", async || {
+        (cluster.list_nodes(Role::Coordinator).into_iter()).all(|it| {
+            let directory = cluster.get_directory().get_node(it).get_data_path();
+            directory.join("held-rounds/followers").exists()
+        })
+    })
+    .await;
+    follower.process.kill().await.unwrap();
+    (cluster, shell, wire)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn held_rounds_survive_a_power_loss_of_all_coordinators() {
+    let cluster = TestCluster::create(0, 0, create_settings());
+    let coordinators = cluster.list_nodes(Role::Coordinator);
+    (coordinators.iter()).for_each(|&node| cluster.enable_power_loss(node).unwrap());
+    let (cluster, shell, wire) = start_with_stopped_follower(cluster).await;
+    for _ in 0..4 {
+        complete_round(&wire).await;
+    }
+    cluster.cut_power(&coordinators).unwrap();
+    cluster.start().await.unwrap();
+    shell.run_script(UPDATE);
+    assert_contains(
+        &shell.run_script(VERIFY),
+        "the models of 4 published rounds",
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follower_releases_no_round_of_another_archive_with_the_same_path() {
+    let cluster = TestCluster::create(0, 0, create_settings());
+    let (_cluster, shell, wire) = start_with_stopped_follower(cluster).await;
+    // As on a second machine, which starts from a copy.
+    shell.run_script("mv archive first; cp -r first archive");
+    let mut second = Follower::start(&shell);
+    for round in 1..=4 {
+        complete_round(&wire).await;
+        second.wait_for_metric("round{task=\"wire\"}", round).await;
+    }
+    second.process.kill().await.unwrap();
+    shell.run_script(&format!("rm -r archive; mv first archive; {UPDATE}"));
+    assert_contains(
+        &shell.run_script(VERIFY),
+        "the models of 4 published rounds",
+    );
 }

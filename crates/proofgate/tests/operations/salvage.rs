@@ -313,8 +313,7 @@ async fn logs_with_different_damage_give_every_audit_bundle() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: the salvage lacks a revocation without a report")]
-async fn known_issue_salvage_of_a_log_that_is_cut_between_two_records_reports_its_lost_order() {
+async fn salvage_of_a_log_that_is_cut_between_two_records_reports_its_lost_order() {
     let cluster = TestCluster::start_minimal(create_retaining_settings(12)).await;
     let (shell, node) = (
         &cluster.operator_shell,
@@ -332,14 +331,9 @@ async fn known_issue_salvage_of_a_log_that_is_cut_between_two_records_reports_it
     let mut records = list_records(&log).into_iter();
     let order = records.find(|it| log[it.clone()].windows(64).any(|it| it == signature));
     fs::write(path, &log[..order.map_or(log.len(), |it| it.start)]).unwrap();
-    let output = shell
-        .build_command(&format!("{SALVAGE} cut"))
-        .output()
-        .unwrap();
-    assert!(
-        !output.status.success(),
-        "known issue: the salvage lacks a revocation without a report"
-    );
+    shell.expect_error(&format!("{SALVAGE} cut"), "which may be cut");
+    shell.run_script(&format!("{SALVAGE} cut ../nodes/coordinator-*/identity"));
+    assert!(shell.read_json("cat export/roster.json")["banks"]["3"].is_null());
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
