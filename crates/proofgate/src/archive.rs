@@ -11,7 +11,7 @@ mod tasks;
 mod verify;
 mod writer;
 
-pub use contents::Archive;
+pub use contents::{Archive, list_ranges};
 pub use follower::ArchiveOptions;
 pub use tasks::{ArchivedCluster, list_created_tasks, select_tasks};
 pub use verify::{VerifyOptions, read_archived_bundle};

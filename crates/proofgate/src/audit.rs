@@ -10,14 +10,16 @@ use proofgate_client::{
     audit::{self, AuditBundle, AuditReport},
     read_query_result, read_receipt, read_refusal,
 };
-use proofgate_core::{AbortReason, DEFAULT_TASK_NAME, RoundResult, history::BankSet};
+use proofgate_core::{
+    AbortReason, DEFAULT_TASK_NAME, RoundResult, history::BankSet, state::OrderedState,
+};
 use proofgate_proto::load_consortium;
 use proofgate_query::QueryResult;
 
 use crate::{
     archive::{self, read_archived_bundle},
     client_options::ClientOptions,
-    export::{Scope, rebuild_trees, verify_export},
+    export::{Scope, audit_with_earlier_floor, rebuild_trees, verify_export},
     files::{read_bytes, write_file},
     output::{print_json, print_line},
     query_report::{print_result, write_trees},
@@ -260,8 +262,22 @@ fn verify_bundle(
         .map(|accepted| accepted.receipt);
     let describe_failure = || format!("the audit of {} failed", path.display());
     let bundle = AuditBundle::decode(&read_bytes(path)?).with_context(describe_failure)?;
-    let report =
-        audit::verify(&consortium, &bundle, receipt.as_ref()).with_context(describe_failure)?;
+    let find_chain = || {
+        let consortium = consortium.to_task(bundle.announcement.statement.get_round_id().task);
+        let committees =
+            audit::verify_certificates(&consortium, &bundle.committee_changes, &[]).ok()?;
+        Some(
+            OrderedState::replay(&consortium, &committees, &bundle.orders)
+                .ok()?
+                .chain,
+        )
+    };
+    let run_audit = |it: &_| audit::verify(it, &bundle, receipt.as_ref());
+    let (report, note) = audit_with_earlier_floor(&consortium, find_chain, run_audit)
+        .with_context(describe_failure)?;
+    if let Some(note) = note {
+        tracing::warn!("{note}");
+    }
     let result = read_query_result(&consortium, &bundle).unwrap_or_else(|error| {
         tracing::warn!(%error, "the round's query has no result");
         None

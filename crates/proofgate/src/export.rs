@@ -21,5 +21,7 @@ pub use outdated::list_outdated_tasks;
 pub use read::{RestorePoint, read_exported_model, read_restore_point};
 pub use source::{ClusterSource, Source};
 pub use trees::rebuild_trees;
-pub use verify::{Scope, verify_export, verify_exporter, verify_stored_bundle};
+pub use verify::{
+    Scope, audit_with_earlier_floor, verify_export, verify_exporter, verify_stored_bundle,
+};
 pub use writer::{ExportWriter, report_omissions};

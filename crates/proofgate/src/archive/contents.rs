@@ -288,7 +288,7 @@ pub(super) fn list_restored_models(data: &RetainedData) -> Vec<ModelState> {
 }
 
 /// Lists the first and the last of each run of consecutive `rounds`, which are in ascending order.
-pub(super) fn list_ranges(rounds: impl Iterator<Item = u64>) -> Vec<(u64, u64)> {
+pub fn list_ranges(rounds: impl Iterator<Item = u64>) -> Vec<(u64, u64)> {
     let rounds = Vec::from_iter(rounds);
     let runs = rounds.chunk_by(|first, second| first + 1 == *second);
     runs.map(|run| (run[0], run[run.len() - 1])).collect()

@@ -20,7 +20,10 @@ use proofgate_core::{
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::files::{read_bytes, write_file};
+use crate::{
+    archive::list_ranges,
+    files::{read_bytes, write_file},
+};
 
 /// Version 1 has no manifest. An operator whose key is not pinned still writes it.
 pub const FORMAT_VERSION: u32 = 2;
@@ -62,11 +65,46 @@ pub struct Index {
     /// How far those exports reached when this one was written, by the name of the task.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub task_extents: BTreeMap<String, Extent>,
+    /// The rounds of which those exports had files then. Release 0.5 did not record them.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub task_files: BTreeMap<String, RoundsWithFiles>,
     /// What the export reported as missing, unless its manifest has that list.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub omissions: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub manifest: Option<Signed<Manifest>>,
+}
+
+/// The rounds of which the export of a task has the model and the audit bundle, as ranges.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct RoundsWithFiles {
+    models: Vec<(u64, u64)>,
+    audits: Vec<(u64, u64)>,
+}
+
+impl RoundsWithFiles {
+    pub fn from_index(index: &Index) -> Self {
+        Self {
+            models: list_ranges(index.model_rounds.iter().copied()),
+            audits: list_ranges(index.audit_rounds.iter().copied()),
+        }
+    }
+
+    /// Describes one of these files that the export with `index` lacks, if there is one.
+    pub fn find_missing_file(&self, index: &Index) -> Option<String> {
+        for (kind, ranges, found) in [
+            ("model", &self.models, &index.model_rounds),
+            ("audit bundle", &self.audits, &index.audit_rounds),
+        ] {
+            let mut rounds = ranges.iter().flat_map(|&(first, last)| first..=last);
+            if let Some(round) = rounds.find(|it| !found.contains(it)) {
+                return Some(format!(
+                    "the {kind} of round {round}, with which it was exported"
+                ));
+            }
+        }
+        None
+    }
 }
 
 /// How far the export of a task reaches.
@@ -137,6 +175,7 @@ impl Index {
                 .iter()
                 .flat_map(|it| encoding::encode(&it)),
         );
+        bytes.extend(self.task_files.iter().flat_map(|it| encoding::encode(&it)));
         Digest::compute(&bytes)
     }
 

@@ -6,8 +6,8 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, ensure};
-use proofgate_client::audit::{self, AuditBundle, AuditError};
+use anyhow::{Context, bail, ensure};
+use proofgate_client::audit::{self, AuditBundle, AuditError, AuditReport};
 use proofgate_core::{
     BlobRef, Certificate, CommitteeChain, Consortium, CoordinatorId, Digest, Endorsed, ModelState,
     NamedTask, OperatorRole, Principal, Role, RoundSettings, Signed,
@@ -133,9 +133,9 @@ pub(super) fn find_task_export(
     task: &NamedTask,
 ) -> anyhow::Result<PathBuf> {
     let path = get_task_path(path, task)?;
-    let found = ExportDirectory(&path).read_index()?.cluster_id;
+    let task_index = ExportDirectory(&path).read_index()?;
     ensure!(
-        found == task.id.to_cluster_id(),
+        task_index.cluster_id == task.id.to_cluster_id(),
         "{} is not an export of the task {}",
         path.display(),
         task.name
@@ -143,6 +143,10 @@ pub(super) fn find_task_export(
     let expected = index.task_extents.get(&task.name).copied();
     (Extent::read(&path)?.check_reaches(expected.unwrap_or_default()))
         .with_context(|| format!("{} is older than the rest of the export", path.display()))?;
+    let files = index.task_files.get(&task.name);
+    if let Some(missing) = files.and_then(|it| it.find_missing_file(&task_index)) {
+        bail!("{} lacks {missing}", path.display());
+    }
     Ok(path)
 }
 
@@ -203,8 +207,7 @@ fn replay_orders(
     Ok(ordered.chain.get_charter().is_some().then_some(ordered))
 }
 
-/// Audits `bundle`, whose `certificates` are verified. A round may have a lower `class_floor` than `consortium` if the
-/// latest sizes in `chain` do not; it then returns a note on that.
+/// Audits `bundle`, whose `certificates` are verified, as [`audit_with_earlier_floor`] does.
 pub fn verify_stored_bundle(
     consortium: &Consortium,
     chain: Option<&OperatorChain>,
@@ -213,19 +216,32 @@ pub fn verify_stored_bundle(
 ) -> Result<Option<String>, AuditError> {
     let run_audit =
         |it: &Consortium| audit::verify_with_certificates(it, bundle, None, certificates);
+    Ok(audit_with_earlier_floor(consortium, || chain.cloned(), run_audit)?.1)
+}
+
+/// Returns the result of `run_audit`. A round may have a lower `class_floor` than `consortium` if the latest sizes in the
+/// verified chain of `find_chain` do not; it then also returns a note on that.
+pub fn audit_with_earlier_floor(
+    consortium: &Consortium,
+    find_chain: impl Fn() -> Option<OperatorChain>,
+    run_audit: impl Fn(&Consortium) -> Result<AuditReport, AuditError>,
+) -> Result<(AuditReport, Option<String>), AuditError> {
     let has_floor = |required| {
-        chain.is_some_and(|it| (it.find_sizes()).is_none_or(|sizes| sizes.class_floor >= required))
+        find_chain()
+            .is_some_and(|it| (it.find_sizes()).is_none_or(|sizes| sizes.class_floor >= required))
     };
     match run_audit(consortium) {
         Err(AuditError::ClassFloor { found, required }) if has_floor(required) => {
             let mut previous = consortium.clone();
             previous.class_floor = Some(found);
-            let round = run_audit(&previous)?.round;
-            Ok(Some(format!(
-                "note: round {round} ran under earlier sizes with class_floor {found}; consortium.toml now requires {required}"
-            )))
+            let report = run_audit(&previous)?;
+            let note = format!(
+                "note: round {} ran under earlier sizes with class_floor {found}; consortium.toml now requires {required}",
+                report.round
+            );
+            Ok((report, Some(note)))
         }
-        result => result.map(|_| None),
+        result => result.map(|report| (report, None)),
     }
 }
 

@@ -32,6 +32,7 @@ pub struct ExportWriter<'a> {
     /// The further tasks that have an export in the directory.
     pub tasks: Vec<NamedTask>,
     task_extents: BTreeMap<String, Extent>,
+    task_files: BTreeMap<String, RoundsWithFiles>,
     previous_orders: Vec<Arc<Signed<Order>>>,
     _lock: File,
 }
@@ -79,6 +80,7 @@ impl<'a> ExportWriter<'a> {
                 .map_or_else(Vec::new, |it| it.tasks.clone()),
             task_extents: (previous.as_ref())
                 .map_or_else(BTreeMap::new, |it| it.task_extents.clone()),
+            task_files: (previous.as_ref()).map_or_else(BTreeMap::new, |it| it.task_files.clone()),
             consortium,
             identity,
             directory,
@@ -172,10 +174,20 @@ impl<'a> ExportWriter<'a> {
         let name = task.name.escape_debug();
         let write_task = async {
             let path = get_task_path(self.directory.0, task)?;
-            anyhow::Ok((export(&path).await?, Extent::read(&path)?))
+            let omissions = export(&path).await?;
+            anyhow::Ok((
+                omissions,
+                Extent::read(&path)?,
+                ExportDirectory(&path).read_index()?,
+            ))
         };
         match write_task.await {
-            Ok((omissions, extent)) => {
+            Ok((omissions, extent, index)) => {
+                let previous = (self.task_files)
+                    .insert(task.name.clone(), RoundsWithFiles::from_index(&index));
+                if let Some(missing) = previous.and_then(|it| it.find_missing_file(&index)) {
+                    gaps.push(format!("{missing}, in the task {name}"));
+                }
                 let previous = self.task_extents.insert(task.name.clone(), extent);
                 if let Err(error) = extent.check_reaches(previous.unwrap_or_default()) {
                     gaps.push(format!("the latest state of the task {name}: {error}"));
@@ -247,6 +259,7 @@ impl<'a> ExportWriter<'a> {
             audit_rounds,
             tasks: self.tasks.clone(),
             task_extents: self.task_extents.clone(),
+            task_files: self.task_files.clone(),
             omissions,
             manifest: None,
         };

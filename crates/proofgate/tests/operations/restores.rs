@@ -1,7 +1,7 @@
 //! A restore has the state of its backup, which is one state of all tasks, or it names a gap.
 
 use proofgate_core::{
-    Digest, Role,
+    Digest, NamedTask, Role,
     state::{Operation, Promotion},
 };
 
@@ -54,8 +54,13 @@ pub async fn describe_task(cluster: &TestCluster, name: &str) -> String {
     let readers = chain
         .list_operators()
         .filter(|it| it.0.id > 1 && !roster.is_revoked(it.0));
-    let readers = Vec::from_iter(readers.map(|it| (it, chain.get_grant(it.0))));
     let tasks = operator.get_session().list_tasks().await.unwrap();
+    let named = Vec::from_iter(tasks.iter().map(|it| NamedTask {
+        id: it.id,
+        name: it.name.clone(),
+    }));
+    let find_grant = |reader| Some(chain.get_grant(reader)?.resolve_aliases(named.iter()));
+    let readers = Vec::from_iter(readers.map(|it| (it, find_grant(it.0))));
     format!(
         "{:#?}",
         (
@@ -446,8 +451,7 @@ async fn backup_reads_a_task_again_that_an_order_has_outdated_meanwhile() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "known issue: an export of a task with fewer files verifies")]
-async fn known_issue_task_cannot_be_replaced_by_an_export_with_the_same_rounds_and_fewer_files() {
+async fn task_cannot_be_replaced_by_an_export_with_the_same_rounds_and_fewer_files() {
     let cluster = TestCluster::start_minimal(create_settings()).await;
     let (shell, wire) = (&cluster.operator_shell, create_task(&cluster, "wire").await);
     shell.write_file("brief.toml", "retained_rounds = 1");
@@ -461,12 +465,7 @@ async fn known_issue_task_cannot_be_replaced_by_an_export_with_the_same_rounds_a
         "test -e export/tasks/wire/audits/1.audit; rm -r export/tasks/wire
         proofgate operator export --task wire --output export/tasks/wire; test ! -e export/tasks/wire/audits/1.audit",
     );
-    let output = shell
-        .build_command(&format_audit("verify-export export"))
-        .output()
-        .unwrap();
-    assert!(
-        !output.status.success(),
-        "known issue: an export of a task with fewer files verifies"
-    );
+    let expected = "of round 1, with which it was exported";
+    shell.expect_error(&format_audit("verify-export export"), expected);
+    shell.expect_error("proofgate operator export --output export", expected);
 }

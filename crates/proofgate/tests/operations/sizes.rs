@@ -120,6 +120,7 @@ async fn sizes_weight_the_model_but_not_the_report() {
     shell.run_script("cp export/sizes.csv previous.csv");
     set_class_floor(&cluster, 3);
     shell.expect_error(&verify_export, "class_floor of the round is 2");
+    shell.expect_error(&audit, "class_floor of the round is 2");
     set_class_floor(&cluster, 2);
     let script = format!("sed -i s/700/7000/ export/sizes.csv; {verify_export}");
     shell.expect_error(&script, "sizes.csv does not follow");
@@ -129,7 +130,11 @@ async fn sizes_weight_the_model_but_not_the_report() {
     cluster.run_operator("export --output export");
     shell.run_script(&verify_export);
     set_class_floor(&cluster, 3);
+    // Only a bundle with the later order shows that the floor was raised.
     shell.expect_error(&audit, "class_floor of the round is 2");
+    shell.run_script(&format!(
+        "proofgate audit fetch --round 2 --output later.audit; proofgate audit verify later.audit {options}"
+    ));
     assert_contains(
         &shell.run_script(&verify_export),
         "earlier sizes with class_floor 2",
