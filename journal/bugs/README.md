@@ -8,6 +8,8 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Banks that reach no coordinator](banks-that-reach-no-coordinator.md)
 - [The running statistics of a PEFT base drifted from the published model](base-statistics-drift-under-an-adapter.md)
 - [A download counted as finished once it was buffered](buffered-download-is-no-wait.md)
+- [`allow_changed_banks` admitted any change of a training's banks](changed-banks-were-a-blanket-consent.md)
+- [Commands timed out on slow links while their bytes advanced](commands-time-out-on-slow-links.md)
 - [The clones of a tied tensor counted twice in the norm](clones-count-twice.md)
 - [Congested links refuse banks](congested-links-refuse-banks.md)
 - [An earlier committee's majority verified a receipt or an abort](earlier-committee-accepts-minority.md)
@@ -22,9 +24,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Published models revealed single records](models-reveal-records.md)
 - [One bank in 20 poisoned running statistics, and rare features were clipped](one-bank-poisons-running-statistics.md)
 - [A repeated eviction left an aborted round without its announcement](open-aborted-round-lacks-announcement.md)
-- [Open: commands time out on slow links while their bytes advance](open-commands-time-out-on-slow-links.md)
 - [Open: one site can fork a committee of 3, 5 or 7](open-fork-of-odd-committee.md)
-- [Open: a grant for some tasks shows their names to every bank](open-grant-discloses-task-name.md)
 - [Open: a hacked coordinator can pad the others' state](open-hostile-raft-peer.md)
 - [Open: a lying leader can close early, leave banks out and stall](open-lying-leader-leaves-banks-out.md)
 - [A proof does not show that training ran](open-no-proof-of-training.md)
@@ -120,6 +120,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [`configure --dry-run` approved values that `configure` refuses](dry-run-checks-nothing.md)
 - [`audit fetch` of 0.3 failed with a decoding error](earlier-auditor-got-a-decoding-error.md)
 - [Elections never back off](elections-never-back-off.md)
+- [A bank that was enrolled in `queries` read the evaluations of a private task](enrolled-bank-reads-earlier-evaluations.md)
 - [An erased body was reported as corrupt](erased-body-reported-as-corrupt.md)
 - [A damaged model file put control sequences on the terminal](error-prints-control-sequences.md)
 - [`report_metrics` was refused as a repeated update](evaluating-bank-refused-as-repeat.md)
@@ -162,6 +163,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A bank's fourth concurrent upload was not awaited](fourth-upload-of-a-bank-is-not-awaited.md)
 - [A partly equal base was downloaded again and again](frozen-tensors-downloaded-again.md)
 - [A disk that was full for a moment ended the bank's loop](full-disk-ends-loop.md)
+- [A grant for some tasks showed their names to every bank](grant-discloses-task-name.md)
 - [The history had gaps, and ended early](history-gaps.md)
 - [A hung disk accumulates writes](hung-disk-accumulates-writes.md)
 - [A holder with hung reads got the timeout of a thin link](hung-holder-gets-the-thin-link-timeout.md)

@@ -216,6 +216,13 @@ impl Session {
         backoff.max(*self.0.hedge_extension.lock())
     }
 
+    /// Waits for `timeout`, and then while a large response fills the caller's link.
+    pub(crate) async fn wait_for_idle_link(&self, timeout: Duration) {
+        sleep_while_running(timeout).await;
+        let wait = self.0.client.wait_while_receiving(PROGRESS_INTERVAL);
+        _ = tokio::time::timeout(Schedule::LARGE_RESPONSE.attempt_timeout, wait).await;
+    }
+
     async fn call_with_timeout<R: Request>(
         &self,
         request: R,
@@ -226,10 +233,9 @@ impl Session {
         let timeout = self.0.timeouts.request;
         let expire = async {
             sleep(schedule.wait).await;
-            sleep_while_running(timeout).await;
-            if schedule.is_response_large {
-                let wait = self.0.client.wait_while_receiving(PROGRESS_INTERVAL);
-                _ = tokio::time::timeout(schedule.attempt_timeout, wait).await;
+            match schedule.is_response_large {
+                true => self.wait_for_idle_link(timeout).await,
+                false => sleep_while_running(timeout).await,
             }
         };
         tokio::select! {

@@ -7,18 +7,20 @@ use std::{
 
 use bytes::Bytes;
 use proofgate_core::{
-    Announcement, BlobRef, Certificate, Endorsed, ModelState, Refusal, Submission,
+    Announcement, BlobRef, Certificate, Endorsed, ModelState, Refusal, Role, Submission,
     state::OrderedState, state::Phase, timeouts::POLL_DURATION,
 };
 use proofgate_proto::bank::{
     AwaitCertificate, GetAnnouncement, GetRound, ListCertificates, ListOrders, MAX_WAIT_MS,
     RoundEnd, RoundInfo,
 };
+use proofgate_proto::operator::GetChainHead;
 use proofgate_transport::Endpoint;
 
 use crate::{
     Error, Session,
     answer_error::AnswerError,
+    attachments::follow_whole_chain,
     chain::check_link,
     failover::{SHORT_POLL, Schedule, compute_backoff},
     submission::Outgoing,
@@ -364,9 +366,39 @@ impl Session {
     /// Returns the result of the operators' chain on which a majority agrees.
     pub(crate) async fn get_ordered_state(&self) -> Result<OrderedState, Error> {
         self.follow_committee().await?;
+        if let Some(ordered) = Box::pin(self.read_orders_to_head()).await? {
+            return Ok(ordered);
+        }
         let orders = (self.call_majority(ListOrders::default(), Schedule::BULK)).await?;
         OrderedState::replay(&self.0.consortium, &self.get_committees(), &orders)
             .map_err(|violation| Error::Inconsistent(violation.to_string()))
+    }
+
+    /// Reads the head from a majority, and the orders up to it from one coordinator. Returns `None` if the chain has
+    /// no head yet, for a bank, which may not read it, and if no coordinator's orders lead to it.
+    async fn read_orders_to_head(&self) -> Result<Option<OrderedState>, Error> {
+        if self.0.identity.get_principal().role != Role::Operator {
+            return Ok(None);
+        }
+        let consortium = &self.0.consortium;
+        for _ in self.list_coordinators(None) {
+            let Some(head) = self
+                .call_majority(GetChainHead, Schedule::IMMEDIATE)
+                .await?
+            else {
+                break;
+            };
+            let orders = self.list_orders().await?;
+            if let Some(position) = follow_whole_chain(consortium, &orders, head)
+                && let orders = &orders[..position.order_count as usize]
+                && let Ok(ordered) =
+                    OrderedState::replay(consortium, &self.get_committees(), orders)
+            {
+                return Ok(Some(ordered));
+            }
+            self.skip_preferred_coordinator();
+        }
+        Ok(None)
     }
 
     /// Returns the hashes of the model after `round`, and the nodes that serve it. Round 0 is the

@@ -17,7 +17,7 @@ use proofgate_core::{
 };
 use proofgate_proof::Parameters;
 use proofgate_proto::bank::{ListOrders, ReadProof};
-use proofgate_transport::{Code, Endpoint, Status, call_hedged};
+use proofgate_transport::{Code, Endpoint, Status, call_hedged, run_hedged};
 
 use super::bundle::{AuditBundle, PublishedData, to_view};
 use crate::{
@@ -113,7 +113,7 @@ impl Session {
 
     /// Returns the operators' chain, oldest order first, without verifying it.
     pub async fn list_orders(&self) -> Result<Vec<Arc<Signed<Order>>>, Error> {
-        self.call_coordinators(ListOrders::default(), Schedule::BULK, |_| Ok(()))
+        self.call_coordinators(ListOrders::default(), Schedule::LARGE_RESPONSE, |_| Ok(()))
             .await
     }
 
@@ -152,8 +152,12 @@ impl Session {
             .map_err(|error| Error::Inconsistent(error.to_string()))?;
         let fetches = stream::iter(participants.0).map(|participant| async move {
             let fetch = self.fetch_proof(&participant.header.statement, &parameters, sources);
-            self.run_with_timeout("request", Some(self.0.timeouts.request), fetch)
-                .await
+            let timeout = self.0.timeouts.request;
+            tokio::select! {
+                biased;
+                result = fetch => result,
+                () = self.wait_for_idle_link(timeout) => Err(self.describe_timeout("request", timeout)),
+            }
         });
         fetches.buffered(CONCURRENT_PROOF_COUNT).try_collect().await
     }
@@ -176,7 +180,7 @@ impl Session {
                 let bytes = self
                     .0
                     .client
-                    .call(&sources[index], request.clone(), PROOF_TIMEOUT)
+                    .call_bulk(&sources[index], request.clone(), PROOF_TIMEOUT)
                     .await;
                 let bytes = bytes.inspect_err(|status| {
                     if matches!(status.code(), Code::NotFound | Code::Unimplemented) {
@@ -196,15 +200,24 @@ impl Session {
                 Ok(bytes)
             };
             let attempts = (0..sources.len()).map(read_proof);
-            if let Ok(mut proofs) = call_hedged(attempts, 1, PROOF_HEDGE_DELAY).await {
+            let stalls =
+                stream::repeat(()).then(|()| self.0.client.wait_while_receiving(PROOF_HEDGE_DELAY));
+            if let Ok(mut proofs) = run_hedged(attempts, 1, stalls).await {
                 return Ok(proofs.remove(0));
             }
             let (lacking_count, source_count) = (lacking_count.load(Relaxed), sources.len());
-            if lacking_count == source_count
+            let unreachable_count = source_count - lacking_count;
+            if unreachable_count == 0
                 || (lacking_count > 0 && start.elapsed() >= UNREACHABLE_HOLDER_TIMEOUT)
             {
+                let subject = match unreachable_count {
+                    0 => "no node".into(),
+                    count => {
+                        format!("{count} of {source_count} nodes cannot be read, and no other node")
+                    }
+                };
                 return Err(Error::NotFound(format!(
-                    "no node stores the proof of bank {} in round {} ({lacking_count} of {source_count} have answered); proofs are kept for the retained rounds that ran with retain_proofs = true",
+                    "{subject} stores the proof of bank {} in round {}; proofs are kept for the retained rounds that ran with retain_proofs = true",
                     header.bank, header.round
                 )));
             }

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Committee, CommitteeChain, Digest, Endorsed, NamedTask,
     Principal, Signed, Statement,
@@ -15,7 +15,7 @@ use proofgate_core::{
 };
 use proofgate_proto::operator::{Administration, GetRetained, ReportArchived, Retained};
 use proofgate_transport::Endpoint;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::sleep;
 
 use super::Operator;
 use crate::{
@@ -289,17 +289,27 @@ impl Operator {
                     if let Some(failure_count) = attempt_count.checked_sub(1) {
                         sleep(compute_backoff(failure_count)).await;
                     }
-                    let result = self.0.get_client().call(member, GetRetained, timeout).await;
+                    let result = self
+                        .0
+                        .get_client()
+                        .call_bulk(member, GetRetained, timeout)
+                        .await;
                     let is_retried = result.as_ref().is_err_and(|status| !is_permanent(status));
                     Some(((member, result), is_retried.then_some(attempt_count + 1)))
                 };
                 stream::unfold(Some(0), poll).boxed()
             });
             let (mut results, mut heard) = (stream::select_all(polls), BTreeSet::new());
-            let (mut deadline, mut has_enough) = (Instant::now() + timeout, false);
-            while !(has_enough && heard.len() == members.len())
-                && let Ok(Some((member, result))) = timeout_at(deadline, results.next()).await
-            {
+            let (mut expiry, mut has_enough) = (self.0.wait_for_idle_link(timeout).boxed(), false);
+            while !(has_enough && heard.len() == members.len()) {
+                let (member, result) = tokio::select! {
+                    biased;
+                    next = results.next() => match next {
+                        Some(next) => next,
+                        None => break,
+                    },
+                    () = &mut expiry => break,
+                };
                 heard.insert(member.principal);
                 match result {
                     Ok(retained) => {
@@ -314,7 +324,7 @@ impl Operator {
                     continue 'committees;
                 }
                 if !has_enough && answers.len() >= required_count {
-                    (deadline, has_enough) = (Instant::now() + minority_timeout, true);
+                    (expiry, has_enough) = (sleep(minority_timeout).boxed(), true);
                 }
             }
             return match answers.len() >= required_count {

@@ -39,6 +39,7 @@ mod rounds;
 mod salvage;
 mod setup;
 mod sizes;
+mod slow_links;
 mod stale_proposals;
 mod support;
 mod task_disks;

@@ -1,0 +1,14 @@
+# Commands timed out on slow links while their bytes advanced
+
+- **Found by:** a model tester, on real processes.
+
+| Command | How it showed | Cause | Fix |
+|---|---|---|---|
+| `rollback`, `export` | After four attachments of 1 MB, on 1 Mbit/s, it received 19 MB for a chain of 4 MB and timed out (3 of 3) | `get_ordered_state` read the whole chain from every coordinator, and cancelled each response after 60 s | A majority agrees on the head, and one coordinator sends the orders. They and the retained data are awaited while the link is busy |
+| `audit fetch --proofs` | At 2,000,000 parameters and 1 Mbit/s it reported "no node stores the proof" (2 of 2). At 4 Mbit/s it received twice the bundle | `fetch_proof` hedged after 1 s and cancelled after 30 s. One `NotFound` then made the holders' timeouts count as absence | It hedges and times out only once the link is idle, and names the nodes that it could not read |
+
+- **Tests:** `crates/proofgate/tests/operations/slow_links.rs`.
+
+## Open
+
+With uplinks of 4 Mbit/s, `load-model` of 100 MB fails after 433 s (2 of 2). `replicate_blob` and `send_attempts` assume 10 and 2 MB/s, and a repeated copy starts again. The next fix is to report the copies' progress, and to keep their chunks across attempts.
