@@ -1,6 +1,6 @@
 # Wake-ups, and the real round's CPU by thread
 
-It continues [passes-over-bodies.md](passes-over-bodies.md). The goal was 0.7 times the CPU per update of release 0.5. **It is missed:** the change below saves 2 to 3%.
+It continues [passes-over-bodies.md](passes-over-bodies.md). The goal was 0.7 times the CPU per update of release 0.5. **It is missed:** the result is 0.93 times.
 
 All times are from otherwise idle virtual machines with 32 AMD EPYC cores, without AVX-512, and for a first round. So they include each bank's download of the model. `benches/service/cpu_by_thread.py` prints them.
 
@@ -56,6 +56,17 @@ A connection's task also polls its expiry, its trust and its keepalive only when
 | The round, as a multiple of the verifiers' time | 7.40, 7.63, 7.33 | 7.36, 7.25, 7.29 |
 
 The gain in the whole round is within the runs' range. Only the switches and the coordinators' 3 ms are beyond it.
+
+## Against release 0.5
+
+`285464d6` alternated with `59bea741` on another machine, with a new seed. It also has the other changes since that release. Every run was valid.
+
+| Code | CPU per update, ms | Receipt p99, s | Turnaround with nine dead uploads, s |
+|---|---|---|---|
+| 0.5 | 197, 196, 191 | 3.15, 3.15, 3.12 | 12.3, 12.4, 12.3 |
+| `285464d6` | 187, 183, 182 | 3.14, 3.15, 3.12 | 12.3, 12.3, 12.3 |
+
+The medians give 0.93 times. The unchanged verifiers also took 2% less in those runs, so about 0.96 is due to the code.
 
 ## What remains
 
