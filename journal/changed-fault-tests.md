@@ -414,4 +414,4 @@ Each test failed when its check was removed.
 
 `alarm_of_a_stopped_node_grows_older_and_a_newcomer_raises_none` grew a committee from 4 to 5, stopped two members, and expected a leader. Such a committee now
 [needs four](bugs/restored-machine-votes-before-its-peers-answer.md#a-committee-that-grows), so the test failed. It grows one from 5 to 6 instead, with the same faults and assertions.
-`committee_that_grows_from_4_to_6_confirms_nothing_with_3_of_5` asserts the new behavior. No one else has checked this change yet.
+`committee_that_grows_from_4_to_6_confirms_nothing_with_3_of_5` asserts the new behavior. A model reviewer found the assertions the same, and that they follow a weaker promise for such committees.

@@ -32,7 +32,15 @@ Key holders are also ordered by idle CPU, with a random threshold. One machine c
 
 ## Measurements
 
-**The target of 85% of the peak was not measured.** Each figure below is one run with 1,000 banks, on two cores of a machine at a load average of 50 to 85, and every run was invalid because the banks fell behind their schedule.
+**The target of 85% of the peak is missed, and these changes show no gain in it.** These are release builds, side by side on five cores each, with one run per load. All runs were valid, and every bank got its receipt.
+`all_cpu.toml` had not ended after 330 s with either build.
+
+| Receipts per second, at about 13, 2.5 and 1 times the capacity | `9b24f9ba` | `519adf51` |
+|---|---|---|
+| `coordinator_cpu.toml` | 156, 127, 186, with one election | 149, 130, 183, with none |
+| `verifier_cpu.toml` | 188, 181, 192 | 161, 221, 195. The first run's alarm named the network instead of the verifiers |
+
+Each figure below is one run with 1,000 banks, on two cores of a machine at a load average of 50 to 85, and every run was invalid because the banks fell behind their schedule.
 The old code is a release build and the new one a development build, so the rates do not compare. Without repetition, 2,000 proofs are verified.
 
 | Workload | Proofs verified: before, after | Resignations | Receipts per second | Banks without a receipt |

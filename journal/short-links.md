@@ -48,3 +48,38 @@ The two bad runs of the second row ejected healthy nodes, and in the last of the
 | How many whole bodies may always wait? | Two | Three: in the simulation, a site at 30% of the links' rate then cost 5 s more than a lost one |
 
 The simulation is chaotic in these cases: two of its tests pass with 3, 4 or 6 steps and two bodies, but one fails with three bodies.
+
+## Where the time goes now
+
+A release build of `519adf51`, one run each, on a slower host. Times are in seconds after the deadline. The machines waited for their links: none had under 29% of its cores idle in the burst, or waited for a disk.
+
+| Links | Turnaround | Limit | Last body | Receipts: half, 90%, last | Models: half, 90%, last | Median receipt: upload and its queue; fold | Idle cores: coordinators', verifiers' machines |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Unlimited | 2.9 | 2.3 | 1.1 | -17.5, -2.6, 1.3 | 2.6, 2.8, 2.9 | 0.6; 0.4 | 53%, 56% |
+| One site at 300 Mbit/s | 4.8 | 2.3 | | | | | |
+| 300 Mbit/s between sites | 15.9 | 6 | 13.6 | -9.1, 12.3, 14.1 | 15.6, 15.8, 15.9 | 6.9; 2.5 | 58%, 39% |
+| The same with `9b24f9ba` | 71.7 | 6 | 70.3 | -8.3, 36.9, 69.9 | 71.5, 71.6, 71.7 | 8.7; 2.6 | 59%, 68% |
+| 1 Gbit/s, and the leader's site silent | 24.3 | 16 | 18.1 | -2.8, 15.3, 18.7 | 22.3, 23.8, 24.5 | 6.3; 4.4 | 71%, 64% |
+| 500 Mbit/s | 69.3 | 51 | 56.5 | 18.7, 55.7, 57.4 | 65.5, 68.9, 69.4 | 32.8; 7.7 | 57%, 30% |
+
+The receipts' p99 does not compare between runs: its banks send before the burst, while their own cores are saturated. With unlimited links it was 6.6 s, and 12.9 s with `9b24f9ba` on the same host; on a faster one that build had 3 s.
+
+## What stands in the way
+
+- **Links between sites carry 86% of their rate.** A queue is empty in a third of the samples although bodies wait, and folds take 7% of what is sent. By the round trips, BBR is slow to take a share that another connection has left.
+- **Links of machines carry about 90%,** a tenth of which is folds and proofs. The steps then need 5 s on six links of 1 Gbit/s, and took 11 s on eight of 500 Mbit/s, where the bytes need 6.5 s.
+- **Folds have no priority.** With a site lost, the slowest 1% of the receipts waited 22 s for theirs, and single reads of bodies got nothing for 10 s.
+- At 500 Mbit/s, the leader still resigned once while it delivered the model.
+
+## The smaller workloads
+
+The same build, with three runs each on two cores of a busy machine, and on eight for the last. Every run was valid, and refused no honest bank.
+
+| Workload | Seconds | Target |
+|---|--:|--:|
+| `thin_coordinator_links.toml`: publication | 39.1, 40.0, 40.2 | 60 |
+| `large_sums_on_thin_links.toml`: publication | 23.9, 24.6, 28.6 | 36 |
+| 100 banks that download the model from nodes of 50 Mbit/s: publication | 53.9, 54.8, 67.0 | No refusal |
+| `slow_nodes/site_of_six.toml`: turnaround | 5.9, 8.2, 8.4 | 5; the cause is not measured |
+
+`overload.toml` took 28.5 and 29.3 s, alternating with 29.6 and 30.8 s for `9b24f9ba`. The failover took 1.6 s in one run, against 1.6 and 2.6 s.
