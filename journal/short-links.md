@@ -64,6 +64,8 @@ A release build of `519adf51`, one run each, on a slower host. Times are in seco
 
 The receipts' p99 does not compare between runs: its banks send before the burst, while their own cores are saturated. With unlimited links it was 6.6 s, and 12.9 s with `9b24f9ba` on the same host; on a faster one that build had 3 s.
 
+Three runs that alternated with release 0.5 on another host, with 300 Mbit/s between sites, were invalid for both builds: banks sent after the deadline, and were `late`. Their cores are the likely cause, which was not checked.
+
 ## What stands in the way
 
 - **Links between sites carry 86% of their rate.** A queue is empty in a third of the samples although bodies wait, and folds take 7% of what is sent. By the round trips, BBR is slow to take a share that another connection has left.

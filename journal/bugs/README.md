@@ -26,6 +26,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A repeated eviction left an aborted round without its announcement](open-aborted-round-lacks-announcement.md)
 - [Open: one site can fork a committee of 3, 5 or 7](open-fork-of-odd-committee.md)
 - [Open: a hacked coordinator can pad the others' state](open-hostile-raft-peer.md)
+- [Open: a bank can wait 16 s for its answer after an eviction](open-late-answer-after-an-eviction.md)
 - [Open: a lying leader can close early, leave banks out and stall](open-lying-leader-leaves-banks-out.md)
 - [A proof does not show that training ran](open-no-proof-of-training.md)
 - [Open: a lying leader can apply a refused order](open-refused-order-is-applied.md)
