@@ -61,12 +61,7 @@ impl Records {
                 values.len(),
                 trees.label
             );
-            for (row_index, (row, &value)) in cells.chunks_mut(width).zip(values).enumerate() {
-                ensure!(
-                    value as f32 != f32::NEG_INFINITY,
-                    "column {:?} has {value:e} at index {row_index}, which XGBoost could score as missing; clip it to a finite 32-bit float, for the training and for every prediction",
-                    feature.name
-                );
+            for (row, &value) in cells.chunks_mut(width).zip(values) {
                 row[index] = match value.is_nan() {
                     true => feature.count_bins() - 1,
                     false => feature.cuts.partition_point(|&cut| cut <= value as f32),

@@ -1,6 +1,6 @@
 //! Writes trees in the JSON format of XGBoost.
 
-use std::io;
+use std::{collections::VecDeque, io};
 
 use serde::Serialize;
 use serde_json::{Serializer, Value, json, ser::Formatter};
@@ -9,6 +9,9 @@ use super::{
     TreeTraining,
     splits::{Node, Split},
 };
+
+/// The factor on the cover of a node that only `-inf` reaches.
+const COPY_COVER: f64 = 1e-9;
 
 /// Writes each float as XGBoost does: as the shortest digits of an `f32`, with an exponent. XGBoost reads longer ones
 /// with `strtof`, which stops at the point under a locale with a decimal comma.
@@ -59,19 +62,62 @@ impl TreeTraining {
         cuts.get(split.bin_index).copied()
     }
 
-    fn convert_tree(&self, id: usize, nodes: &[Node]) -> Value {
-        // No threshold is above an infinite value, so a split without a cut gets the missing values on its left.
-        // `Records::new` refuses the one value that would join them there.
-        let mut nodes = nodes.to_vec();
-        for index in 0..nodes.len() {
-            if let Some(split) = &mut nodes[index].split
-                && self.find_cut(*split).is_none()
-            {
-                split.is_missing_left = true;
-                let left_index = split.left_index;
-                nodes.swap(left_index, left_index + 1);
+    /// Returns `nodes` with two splits in place of each that has no cut. No finite threshold has all values on one
+    /// side, so the second split takes `-inf` from the missing values, and leads it to a copy of the others' subtree.
+    ///
+    /// Both splits have the threshold `f32::MIN`. The added nodes have no gain, and a cover that is negligible but not
+    /// 0, by which SHAP values would divide.
+    fn expand_missing_splits(&self, nodes: &[Node]) -> Vec<Node> {
+        let mut expanded = vec![Node::default()];
+        // Each item has the index in `nodes`, the index in `expanded`, and whether the node is in a copy.
+        let mut queue = VecDeque::from([(0, 0, false)]);
+        while let Some((source_index, index, is_copy)) = queue.pop_front() {
+            let convert_node = |source_index: usize, split| Node {
+                hessian: nodes[source_index].hessian * if is_copy { COPY_COVER } else { 1.0 },
+                split,
+                ..nodes[source_index]
+            };
+            let Some(source) = nodes[source_index].split else {
+                expanded[index] = convert_node(source_index, None);
+                continue;
+            };
+            let (left, right, left_index) =
+                (source.left_index, source.left_index + 1, expanded.len());
+            let has_cut = self.find_cut(source).is_some();
+            let split = Split {
+                left_index,
+                gain: if is_copy { 0.0 } else { source.gain },
+                is_missing_left: source.is_missing_left || !has_cut,
+                ..source
+            };
+            expanded[index] = convert_node(source_index, Some(split));
+            expanded.extend([Node::default(); 2]);
+            if has_cut {
+                queue.extend([
+                    (left, left_index, is_copy),
+                    (right, left_index + 1, is_copy),
+                ]);
+                continue;
             }
+            let second_split = Split {
+                left_index: left_index + 2,
+                gain: 0.0,
+                is_missing_left: false,
+                ..source
+            };
+            expanded[left_index] = convert_node(right, Some(second_split));
+            expanded.extend([Node::default(); 2]);
+            queue.extend([
+                (left, left_index + 1, is_copy),
+                (left, left_index + 2, true),
+                (right, left_index + 3, is_copy),
+            ]);
         }
+        expanded
+    }
+
+    fn convert_tree(&self, id: usize, nodes: &[Node]) -> Value {
+        let nodes = self.expand_missing_splits(nodes);
         let mut parents = vec![i32::MAX as usize; nodes.len()];
         for (index, node) in nodes.iter().enumerate() {
             if let Some(split) = node.split {
