@@ -398,6 +398,11 @@ A model reviewer read these changes. The correction of the second row came after
 | `second_leader_in_a_row_that_answers_late_stays_for_a_minute` | Now `successor_stays_only_if_it_answers_late_as_its_predecessor_did`, with the same three cases and times, in a round that ends after 1 s. A changed promise, with its own test: the probation lasts while the round's overload does. The first replacement had lost the cases of mixed causes, as the reviewer found |
 | `replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements` | Unchanged. Letting its first two leavers heed the peers' denials was weaker, and was withdrawn |
 
+## A training without a sum
+
+`test_known_issue_a_training_without_a_sum_pins_no_banks` expected a bank to join a training of other banks while its answer to the first was in an open round. The others could still complete that round, so the refusal is right.
+`test_a_training_pins_its_banks_only_while_a_sum_may_be_known` expects it, and expects the second training to finish once that round has ended at its deadline.
+
 ## Tests of untested checks
 
 Each test failed when its check was removed.

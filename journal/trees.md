@@ -58,7 +58,7 @@ A record is in one node of a level, and in one bin of each of `F` features. Its 
 Sums are exact in units of 2^-30, and only a bank's totals are rounded to 2^-10; with a rate of 0.001, rounding each record would lose the negatives. Rounding adds less than one unit to each value. So a level has the sensitivity `(1024 + 2) * sqrt(F)` in those units,
 and the cost `rho / N` for `N` rounds. The model so far is a function of earlier sums, so the costs add.
 
-The ledger is written before each answer, with the cost so far, and the bank starts only if the whole training fits its budget. A round that repeats a level gets the same answer, and [is free](bugs/aborts-spend-the-privacy-budget.md).
+The ledger is written before each answer, with the cost so far, and the bank starts only if the whole training fits its budget, which it then [reserves](bugs/query-spends-the-budget-of-a-training.md). A round that repeats a level gets the same answer, and [is free](bugs/aborts-spend-the-privacy-budget.md).
 
 All `n` banks are required and half are assumed honest, so the sum has 1.41 times the noise of a trusted party, **for any number of banks**.
 

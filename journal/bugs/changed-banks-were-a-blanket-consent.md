@@ -3,7 +3,7 @@
 - **Found by:** a model's [review](../review-of-trees-and-signers.md), finding 4.
 - **How it showed:** Once the banks had set the key for one departure, admins could leave out any other bank, and the difference of two trainings revealed its histograms.
 - **Fix:** The key lists the banks that may differ, and must match the change exactly. The ledger keeps its digest of the last banks, which is compared with that of the new banks with the listed ones toggled.
-- **Cost:** A `bank.toml` with `true` is refused, with the new form in the message.
+- **Cost:** `true` admits no change, and the refusal of such a training names the new form. At first the whole `bank.toml` was refused, which also stopped that bank's other work.
 - **Tests:** `no_sum_of_a_training_lacks_a_bank` and `changed_banks_must_be_named`.
 
 ## Open

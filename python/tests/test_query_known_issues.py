@@ -61,25 +61,9 @@ def test_known_issue_one_bank_cannot_spoil_a_result(create_cluster):
     assert json.loads(asking.result(TIMEOUT_SECONDS))["columns"]["x"]["mean"]["value"] < 60
 
 
-def test_known_issue_a_training_without_a_sum_pins_no_banks(create_cluster):
-    cluster = QueryCluster(create_cluster, bank_count=3)
-    cluster.start_training(STUMP)
-    start_thread(proofgate.trees.answer, cluster.banks[0], RECORDS)
-    cluster.await_receipt(0, 1)
-    cluster.start_training(STUMP | {"name": "fewer"}, banks=[1, 2], task="queries")
-    answers = [
-        start_thread(proofgate.trees.answer, bank, RECORDS, task="queries")
-        for bank in cluster.banks[:2]
-    ]
-    assert answers[0].exception(TIMEOUT_SECONDS) is None
-
-
-def test_known_issue_no_query_spends_the_budget_of_a_running_training(create_cluster):
-    cluster = QueryCluster(create_cluster, policy=POLICY + "epsilon = 1.3\n")
-    cluster.start_training(STUMP)
-    answers = [start_thread(proofgate.trees.answer, cluster.banks[0], RECORDS)]
-    cluster.await_receipt(0, 1)
-    cluster.start_stats("columns.x.range = [0, 100]")
-    start_thread(cluster.banks[0].answer_query, RECORDS).exception(TIMEOUT_SECONDS)
-    answers.append(start_thread(proofgate.trees.answer, cluster.banks[1], RECORDS))
-    assert answers[0].exception(TIMEOUT_SECONDS) is None
+def test_known_issue_a_lost_ledger_starts_no_new_budget(create_cluster):
+    cluster = QueryCluster(create_cluster, policy=POLICY + "epsilon = 1\n")
+    cluster.answer_stats(cluster.start_stats("columns.x.range = [0, 100]"), RECORDS)
+    (cluster.bank_configs[0].parent / "state" / "bank-1.queries.json").unlink()
+    cluster.start_stats("columns.x.range = [0, 100]", name="again")
+    assert start_thread(cluster.banks[0].answer_query, RECORDS).exception(TIMEOUT_SECONDS)

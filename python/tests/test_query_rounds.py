@@ -2,11 +2,13 @@
 
 import json
 import subprocess
+from contextlib import ExitStack
 from datetime import timedelta
 
 import numpy as np
 import proofgate
 import pytest
+from local_cluster import BINARY
 from query_cluster import POLICY, TIMEOUT_SECONDS, QueryCluster, start_thread
 
 RECORDS = {"x": range(100), "z": [0, 99] * 50, "y": np.arange(100) > 60}
@@ -42,6 +44,65 @@ def test_aborts_cost_a_training_nothing(create_cluster):
     for future in first_answer, second_answer, training:
         future.result(TIMEOUT_SECONDS)
     assert len(saved_answers) == 1 and not any(state_directory.glob("*/level-*.bin"))
+
+
+def begin_training(cluster):
+    """Order a training, answer its first round as bank 1, and kill both commands."""
+    (specification := cluster.directory / "trees.toml").write_text(
+        'label = "y"\ntree_count = 1\nmax_depth = 1\nfeatures = [{ name = "x", cuts = [50] }]'
+    )
+    rows = "".join(f"{x},{int(y)}\n" for x, y in zip(RECORDS["x"], RECORDS["y"], strict=True))
+    (records := cluster.directory / "records.csv").write_text("x,y\n" + rows)
+    with ExitStack() as stack:
+        for config, arguments in [
+            (
+                cluster.operator_config,
+                ["operator", "query", "trees", specification, "--duration=2s"],
+            ),
+            (cluster.bank_configs[0], ["answer", records, "--trees=trees.json"]),
+        ]:
+            command = [BINARY, *arguments, f"--config={config}"]
+            process = stack.enter_context(subprocess.Popen(command, cwd=cluster.directory))
+            stack.callback(process.kill)
+        cluster.await_receipt(0, 1)
+
+
+def stop_training(cluster):
+    """Pause the task, and run round time until its round has ended with too few banks."""
+    first_round = cluster.banks[1].await_next_round(task="trees")
+    cluster.operate("pause", "--task=trees")
+    first_round.await_end()
+
+
+def test_a_running_training_reserves_its_budget_until_it_is_stopped(create_cluster):
+    cluster = QueryCluster(create_cluster, policy=POLICY + "epsilon = 1.3\n")
+    begin_training(cluster)
+    asking = cluster.start_stats("columns.x.range = [0, 100]")
+    with pytest.raises(proofgate.QueryError, match='reserved for .* the task "trees"'):
+        start_thread(cluster.banks[0].answer_query, RECORDS).result(TIMEOUT_SECONDS)
+    stop_training(cluster)
+    cluster.answer_stats(asking, RECORDS)
+
+
+def test_a_training_pins_its_banks_only_while_a_sum_may_be_known(create_cluster):
+    cluster = QueryCluster(create_cluster, bank_count=3)
+    begin_training(cluster)
+    training = cluster.start_training(STUMP | {"name": "fewer"}, banks=[1, 2], task="queries")
+
+    def start_answer(bank, task="queries"):
+        return start_thread(proofgate.trees.answer, bank, RECORDS, task=task)
+
+    # The other banks could still complete the open round.
+    with pytest.raises(proofgate.QueryError, match="allow_changed_banks"):
+        start_answer(cluster.banks[0]).result(TIMEOUT_SECONDS)
+    stop_training(cluster)
+    for future in [*map(start_answer, cluster.banks[:2]), training]:
+        future.result(TIMEOUT_SECONDS)
+
+    # The first training now differs from one with sums.
+    cluster.operate("resume", "--task=trees")
+    with pytest.raises(proofgate.QueryError, match="allow_changed_banks"):
+        start_answer(cluster.banks[0], "trees").result(TIMEOUT_SECONDS)
 
 
 def test_a_running_bank_follows_its_changed_policy(create_cluster):

@@ -3,6 +3,7 @@
 mod outcomes;
 mod queries;
 mod resend;
+mod stopped_trainings;
 mod trees;
 
 use std::{

@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use proofgate_core::{Announcement, BankId, Digest, Statement, encoding};
+use proofgate_core::{Announcement, BankId, Digest, Statement, TaskId, encoding};
 use proofgate_proto::FileError;
 use proofgate_query::{Query, QueryError, QueryKind};
 use serde::{Deserialize, Serialize};
@@ -29,9 +29,33 @@ pub struct LedgerEntry {
     pub round: u64,
     /// The digest of that round's announcement. For trees, that of the task, the banks and this bank's records.
     pub announcement: Digest,
-    /// For trees, the digest of the set of banks.
+    /// For trees, the digest of the set of banks, unless no sum of the training can be known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub banks: Option<Digest>,
+    /// For trees, how far the bank has answered. Release 0.5 leaves it out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub progress: Option<TrainingProgress>,
+}
+
+/// The part of a [`LedgerEntry`] that each round of a training of trees replaces.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TrainingProgress {
+    /// The name of the training's task.
+    pub task_name: String,
+    /// Its id, which a restore changes.
+    pub task_id: TaskId,
+    /// The latest round that the bank may have answered.
+    pub last_round: u64,
+    /// The cost of the remaining rounds, which no other query may spend; 0 once the training has stopped.
+    pub reserved_rho: f64,
+}
+
+impl LedgerEntry {
+    /// Returns the progress of a training that has reserved a part of the budget.
+    pub(crate) fn get_reservation(&self) -> Option<&TrainingProgress> {
+        self.progress.as_ref().filter(|it| it.reserved_rho > 0.0)
+    }
 }
 
 /// What an answer adds to a ledger.
@@ -60,6 +84,7 @@ impl Charge {
             round: announcement.round,
             announcement: announcement.compute_digest(),
             banks: None,
+            progress: None,
         };
         Self {
             entry,
@@ -98,6 +123,7 @@ impl Ledger {
     ) -> Result<Vec<LedgerEntry>, Error> {
         let (mut entry, mut entries, path) = (charge.entry, self.list_entries()?, self.0.display());
         let (policy, mut paid_rho) = (policy.read_policy()?, 0.0);
+        let mut has_checked_banks = false;
         let refuse = |message| Err(Error::Query(QueryError(message)));
         if let Some(index) = entries.iter().position(|it| it.query == entry.query) {
             let earlier = entries.remove(index);
@@ -115,20 +141,42 @@ impl Ledger {
             }
             paid_rho = earlier.rho.unwrap_or(0.0);
             entry.rho = entry.rho.map(|rho| rho.max(paid_rho));
-        } else if let Some(earlier) = entries.iter().rfind(|it| it.banks.is_some())
+            has_checked_banks = earlier.banks.is_some();
+            if let (Some(progress), Some(earlier)) = (&mut entry.progress, earlier.progress) {
+                // Another process of this bank may be ahead.
+                progress.last_round = progress.last_round.max(earlier.last_round);
+            }
+        }
+        if !has_checked_banks
+            && let Some(earlier) = entries.iter().rfind(|it| it.banks.is_some())
             && entry.banks.is_some_and(|it| Some(it) != earlier.banks)
             && let changed =
                 BTreeSet::from_iter(policy.allow_changed_banks.iter().copied().map(BankId))
             && Some(compute_banks_digest(&(&*charge.banks ^ &changed))) != earlier.banks
         {
             return refuse(format!(
-                "this bank has trained trees with another set of banks from round {} on, as {path} records. The difference would reveal the histograms of the banks that have left or joined, so `allow_changed_banks` in the [queries] table of bank.toml must list exactly those, once they agree; it is {:?}",
+                "this bank has trained trees with another set of banks from round {} on, as {path} records. The difference would reveal the histograms of the banks that have left or joined, so `allow_changed_banks` in the [queries] table of bank.toml must list exactly those once they agree, as in [3, 7]; it lists {:?}",
                 earlier.round,
                 Vec::from_iter(&policy.allow_changed_banks)
             ));
         }
-        let spent_rhos = Vec::from_iter(entries.iter().filter_map(|earlier| earlier.rho));
+        let mut spent_rhos = Vec::from_iter(entries.iter().filter_map(|earlier| earlier.rho));
         policy.check_query(entry.kind, charge.required_rho, paid_rho, &spent_rhos)?;
+        for reservation in entries.iter().filter_map(LedgerEntry::get_reservation) {
+            spent_rhos.push(reservation.reserved_rho);
+            if (policy.check_query(entry.kind, charge.required_rho, paid_rho, &spent_rhos)).is_err()
+            {
+                return refuse(format!(
+                    "the query needs a part of queries.epsilon = {} that is reserved for the running training of trees in the task {:?}. Pausing that task and ending its open round releases the reservation",
+                    policy.epsilon, reservation.task_name
+                ));
+            }
+        }
+        if let (Some(progress), Some(required_rho), Some(rho)) =
+            (&mut entry.progress, charge.required_rho, entry.rho)
+        {
+            progress.reserved_rho = (required_rho - rho).max(0.0);
+        }
         if entry.rho.is_some() && entry.kind != QueryKind::Vector {
             policy.check_max_records(charge.max_records)?;
         }
@@ -148,6 +196,18 @@ impl Ledger {
         let _lock = self.acquire_lock()?;
         let entries = self.check_charge(policy, charge)?;
         Ok(storage::replace_json(&self.0, &entries)?)
+    }
+
+    /// Applies `modify` to the entry that equals `expected`, unless another answer has changed it meanwhile.
+    pub(crate) fn modify_entry(
+        &self,
+        expected: &LedgerEntry,
+        modify: fn(&mut LedgerEntry),
+    ) -> Result<(), FileError> {
+        let _lock = self.acquire_lock()?;
+        let mut entries = self.list_entries()?;
+        (entries.iter_mut().filter(|it| *it == expected)).for_each(modify);
+        storage::replace_json(&self.0, &entries)
     }
 
     /// Charges the level `level_index` of `level_count`, whose total is `charge`, and returns the digits to send.
@@ -240,6 +300,7 @@ mod tests {
             round: 1,
             announcement: Digest::default(),
             banks: None,
+            progress: None,
         };
         let charge = Charge {
             entry,

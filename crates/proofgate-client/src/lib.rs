@@ -63,7 +63,7 @@ pub use bank::{Bank, QueryRound};
 pub use config::{BankConfig, ClientConfig, ModelDelivery, OperatorConfig, Timeouts};
 pub use cross_check::finish_renewal_checks;
 pub use error::Error;
-pub use ledger::{Ledger, LedgerEntry};
+pub use ledger::{Ledger, LedgerEntry, TrainingProgress};
 pub use load_records::LoadRecords;
 pub use observation::{Answer, Observation, Observer};
 pub use operator::{

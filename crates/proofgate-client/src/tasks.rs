@@ -51,7 +51,7 @@ impl Session {
         self.get_cluster().read_tasks(None).await
     }
 
-    async fn find_task(&self, name: &str) -> Result<TaskSummary, Error> {
+    pub(crate) async fn find_task(&self, name: &str) -> Result<TaskSummary, Error> {
         let tasks = self.read_tasks(Some(name.to_owned())).await?;
         (tasks.into_iter().next()).ok_or_else(|| Error::UnknownTask {
             name: name.to_owned(),

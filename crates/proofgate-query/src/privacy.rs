@@ -55,10 +55,10 @@ pub struct QueryPolicy {
     pub max_records_floor: u64,
 }
 
-/// Release 0.5 has a boolean here, whose `false` is the empty list.
+/// Release 0.5 has a boolean here. It names no bank, so it admits no change, and must not fail the whole configuration.
 fn deserialize_bank_ids<'de, D: Deserializer<'de>>(input: D) -> Result<BTreeSet<u32>, D::Error> {
     match serde_json::Value::deserialize(input)? {
-        serde_json::Value::Bool(false) => Ok(BTreeSet::new()),
+        serde_json::Value::Bool(_) => Ok(BTreeSet::new()),
         value => BTreeSet::deserialize(&value).map_err(|_| {
             D::Error::custom(format!(
                 "queries.allow_changed_banks is {value}; expected the ids of the banks that have agreed to leave or join, such as [3, 7]"
@@ -223,15 +223,10 @@ mod tests {
                 .map(|it| Vec::from_iter(it.allow_changed_banks))
         };
         assert_eq!(
-            (parse("[7, 3]"), parse("false")),
-            (Ok(vec![3, 7]), Ok(vec![]))
+            ["[7, 3]", "false", "true"].map(parse),
+            [Ok(vec![3, 7]), Ok(vec![]), Ok(vec![])]
         );
-        assert!(
-            parse("true")
-                .unwrap_err()
-                .message()
-                .contains("such as [3, 7]")
-        );
+        assert!(parse("3").unwrap_err().message().contains("such as [3, 7]"));
     }
 
     #[test]

@@ -121,10 +121,12 @@ impl Bank {
         if let Some(prepared) = self.load_submission(number).await? {
             return self.send(&prepared).await;
         }
+        let announcement = &asked.round.announcement.statement;
+        let charge = Charge::from_round(asked.get_query(), announcement);
+        Box::pin(self.release_reservations(charge.entry.query, announcement)).await?;
         let (bank, query) = (self.clone(), asked.clone());
         let (values, charge) = run_computation(move || {
             let (announcement, query) = (&query.round.announcement.statement, query.get_query());
-            let charge = Charge::from_round(query, announcement);
             Ledger::new(&bank.0.session).check_charge(&bank.0.policy, charge.clone())?;
             let values = query.encode(
                 &answer,

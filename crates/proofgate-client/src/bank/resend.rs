@@ -8,12 +8,41 @@ use tokio::time::{sleep, timeout};
 
 use super::Bank;
 use crate::{
-    Error,
+    Error, Session,
     failover::{compute_backoff, is_permanent},
     fingerprint::UpdateFingerprint,
     refusal::CALL_TIMEOUT,
     storage::Store,
 };
+
+impl Session {
+    /// Returns whether a majority of the coordinators of `round` says that it has not sealed it. Nothing is
+    /// unmasked without the seal of a majority, and the two would have an honest member in common.
+    pub(super) async fn is_unsealed(&self, round: u64) -> bool {
+        let committees = self.get_committees();
+        let committee = committees.get_for_round(round);
+        let ask = async |member| {
+            let (endpoint, request) = (get_endpoint(member), HasLeftUnsealed { round });
+            for failure_count in 0.. {
+                match (self.get_client().call(&endpoint, request, CALL_TIMEOUT)).await {
+                    Ok(is_unsealed) => return is_unsealed,
+                    Err(status) if is_permanent(&status) => break,
+                    Err(_) => sleep(compute_backoff(failure_count)).await,
+                }
+            }
+            false
+        };
+        let mut answers = FuturesUnordered::from_iter(committee.members.iter().map(ask));
+        let count_answers = async {
+            let mut missing_count = committee.get_majority();
+            while (1..=answers.len()).contains(&missing_count) {
+                missing_count -= usize::from(answers.next().await == Some(true));
+            }
+            missing_count == 0
+        };
+        timeout(CALL_TIMEOUT, count_answers).await == Ok(true)
+    }
+}
 
 impl Bank {
     /// Checks that the update with `fingerprint` may be sent in the round of `announcement`.
@@ -65,33 +94,6 @@ impl Bank {
         Ok(base.model.hash == model)
     }
 
-    /// Returns whether a majority of the coordinators of `round` says that it has not sealed it. Nothing is
-    /// unmasked without the seal of a majority, and the two would have an honest member in common.
-    pub(super) async fn is_unsealed(&self, round: u64) -> bool {
-        let (session, committees) = (&self.0.session, self.0.session.get_committees());
-        let committee = committees.get_for_round(round);
-        let ask = async |member| {
-            let (endpoint, request) = (get_endpoint(member), HasLeftUnsealed { round });
-            for failure_count in 0.. {
-                match (session.get_client().call(&endpoint, request, CALL_TIMEOUT)).await {
-                    Ok(is_unsealed) => return is_unsealed,
-                    Err(status) if is_permanent(&status) => break,
-                    Err(_) => sleep(compute_backoff(failure_count)).await,
-                }
-            }
-            false
-        };
-        let mut answers = FuturesUnordered::from_iter(committee.members.iter().map(ask));
-        let count_answers = async {
-            let mut missing_count = committee.get_majority();
-            while (1..=answers.len()).contains(&missing_count) {
-                missing_count -= usize::from(answers.next().await == Some(true));
-            }
-            missing_count == 0
-        };
-        timeout(CALL_TIMEOUT, count_answers).await == Ok(true)
-    }
-
     /// Returns whether the published `round` lacks this bank's update. A signed refusal is about one
     /// submission, so the service must also list no other, which the state directory may have lost.
     async fn is_left_out(&self, round: u64) -> Result<bool, Error> {
@@ -115,7 +117,9 @@ impl Bank {
         let certificates = session.list_certificates(round, round).await?;
         let certificate = &certificates[0].statement;
         Ok(match certificate.result {
-            RoundResult::Aborted(_) => !certificate.denies_seal() && !self.is_unsealed(round).await,
+            RoundResult::Aborted(_) => {
+                !certificate.denies_seal() && !self.0.session.is_unsealed(round).await
+            }
             RoundResult::Published(_) if self.is_left_out(round).await? => false,
             // Without a replacement the steps have added up to zero, as in a test with empty updates.
             RoundResult::Published(_) => (session.list_certificates(round, next_round - 1).await?)

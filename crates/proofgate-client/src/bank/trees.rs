@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use proofgate_core::{AbortReason, Announcement, Digest, RoundResult, encoding};
+use proofgate_core::{Announcement, DEFAULT_TASK_NAME, Digest, RoundResult, TaskId, encoding};
 use proofgate_proto::bank::GetOutcomes;
 use proofgate_query::{QueryError, Records, TreeTraining};
 
-use super::{Bank, QueryRound};
+use super::{Bank, QueryRound, stopped_trainings::has_no_sum};
 use crate::{
-    Error, Ledger, LedgerEntry,
+    Error, Ledger, LedgerEntry, TrainingProgress,
     failover::Schedule,
     ledger::{Charge, compute_banks_digest},
     run_blocking, run_computation,
@@ -23,6 +23,7 @@ impl QueryRound {
         &self,
         training: &TreeTraining,
         records_digest: Digest,
+        task_name: &str,
     ) -> Result<Charge, QueryError> {
         let Announcement {
             cluster_id,
@@ -49,6 +50,12 @@ impl QueryRound {
                 round: asked.first_round,
                 announcement: Digest::compute(&encoding::encode(&scope)),
                 banks: Some(banks),
+                progress: Some(TrainingProgress {
+                    task_name: task_name.into(),
+                    task_id: TaskId::from_cluster_id(cluster_id),
+                    last_round: round,
+                    reserved_rho: 0.0,
+                }),
             },
             required_rho: asked.query.rho,
             max_records: asked.query.max_records,
@@ -79,8 +86,7 @@ impl Bank {
     async fn check_lost_answers(&self, asked: &QueryRound, query: Digest) -> Result<bool, Error> {
         let (session, number) = (&self.0.session, asked.round.get_number());
         let has_entry = async || {
-            let ledger = Ledger::new(session);
-            let entries = run_blocking(move || ledger.list_entries()).await?;
+            let entries = self.list_ledger_entries().await?;
             Ok::<_, Error>(entries.iter().any(|it| it.query == query))
         };
         if asked.asked.query.rho.is_none() || has_entry().await? {
@@ -88,13 +94,11 @@ impl Bank {
         }
         for round in (asked.asked.first_round..number).rev() {
             let ended = session.await_certificate(round, None, None).await?;
-            match ended.certificate.statement.result {
-                RoundResult::Published(_) => break,
-                // No majority signs this reason after a seal.
-                RoundResult::Aborted(AbortReason::TooFewParticipants { .. }) => continue,
-                RoundResult::Aborted(_) => {}
+            let result = &ended.certificate.statement.result;
+            if let RoundResult::Published(_) = result {
+                break;
             }
-            if self.has_no_submission(round).await? || self.is_unsealed(round).await {
+            if has_no_sum(session, round, result).await || self.has_no_submission(round).await? {
                 continue;
             }
             let announcement = session.get_announcement(round).await?;
@@ -128,6 +132,8 @@ impl Bank {
             Ok::<_, QueryError>((records, digest))
         })
         .await?;
+        Box::pin(self.release_bank_sets(compute_banks_digest(&asked.asked.banks))).await?;
+        let task_name = session.get_task().map_or(DEFAULT_TASK_NAME, |it| &it.name);
         let mut answer_path = None;
         loop {
             let number = asked.round.get_number();
@@ -141,7 +147,7 @@ impl Bank {
                 }
                 return Ok(training);
             }
-            let charge = asked.create_charge(&training, records_digest)?;
+            let charge = asked.create_charge(&training, records_digest, task_name)?;
             if !Box::pin(self.check_lost_answers(&asked, charge.entry.query)).await? {
                 tracing::warn!(
                     round = number,
@@ -155,6 +161,8 @@ impl Bank {
             }
             let values;
             let announcement = asked.round.announcement.clone();
+            Box::pin(self.release_reservations(charge.entry.query, &announcement.statement))
+                .await?;
             (training, records, values) = run_computation(move || {
                 let Announcement {
                     min_participants,
