@@ -11,13 +11,15 @@ use proofgate_core::Digest;
 use proofgate_proto::FileError;
 use serde::Deserialize;
 
-use crate::storage::{create_directory, list_paths, replace_file, sync_parent};
+use crate::storage::{Store, create_directory, list_paths, replace_file, sync_parent};
 
 const MAX_MODEL_COUNT: usize = 16;
 
 /// The directory of one model, which exists once the bank has read that model. It has a JSON record
 /// for each distinct `load_into` of the Python package.
 pub struct LoadRecords {
+    session_directory: PathBuf,
+    model: Digest,
     directory: PathBuf,
 }
 
@@ -25,6 +27,7 @@ pub struct LoadRecords {
 #[derive(Deserialize)]
 struct Load {
     is_trainable: bool,
+    round_number: Option<u64>,
     skipped_names: BTreeSet<String>,
     unloaded_names: BTreeSet<String>,
 }
@@ -33,7 +36,11 @@ impl LoadRecords {
     /// `session_directory` is that of [`crate::Session::get_directory`].
     pub fn new(session_directory: &Path, model: Digest) -> Self {
         let directory = session_directory.join("loads").join(model.to_string());
-        Self { directory }
+        Self {
+            session_directory: session_directory.into(),
+            model,
+            directory,
+        }
     }
 
     /// Records that the model was read, and saves `record` if there is one.
@@ -52,22 +59,44 @@ impl LoadRecords {
 
     /// Returns the records, or `None` if the model was not read.
     pub fn read(&self) -> Result<Option<Vec<String>>, FileError> {
-        if !self.directory.is_dir() {
-            return Ok(None);
-        }
-        let records = self.read_loads()?.into_iter().map(|(record, _)| record);
-        Ok(Some(records.collect()))
+        let loads = self.read_loads()?;
+        Ok(loads.map(|loads| loads.into_iter().map(|(record, _)| record).collect()))
     }
 
-    /// Lists the tensors that a load into a trainable module has skipped.
+    /// Lists the tensors that a load into a trainable module has skipped. Without such a load, the frozen modules
+    /// count, since one of them may have been unfrozen for the training.
     pub fn list_skipped_names(&self) -> Result<BTreeSet<String>, FileError> {
-        let loads = self.read_loads()?.into_iter().map(|(_, load)| load);
-        Ok((loads.filter(|load| load.is_trainable))
+        let loads = self.read_loads()?.unwrap_or_default();
+        let has_trainable = loads.iter().any(|(_, load)| load.is_trainable);
+        Ok((loads.into_iter().map(|(_, load)| load))
+            .filter(|load| load.is_trainable || !has_trainable)
             .flat_map(|load| load.skipped_names.into_iter().chain(load.unloaded_names))
             .collect())
     }
 
-    fn read_loads(&self) -> Result<Vec<(String, Load)>, FileError> {
+    /// Returns `None` if the model was not read. A restored cluster trains a model of the lost one, so the loads for
+    /// that apply until a round of this cluster has loaded the model for training.
+    fn read_loads(&self) -> Result<Option<Vec<(String, Load)>>, FileError> {
+        let mut loads = self.read_own_loads()?;
+        if (loads.iter().flatten()).any(|(_, it)| it.is_trainable && it.round_number.is_some()) {
+            return Ok(loads);
+        }
+        for directory in (Store {
+            directory: self.session_directory.clone(),
+        })
+        .list_same_task_directories()?
+        {
+            if let Some(earlier_loads) = Self::new(&directory, self.model).read_own_loads()? {
+                loads.get_or_insert_default().extend(earlier_loads);
+            }
+        }
+        Ok(loads)
+    }
+
+    fn read_own_loads(&self) -> Result<Option<Vec<(String, Load)>>, FileError> {
+        if !self.directory.is_dir() {
+            return Ok(None);
+        }
         let mut loads = Vec::new();
         for path in list_paths(&self.directory)? {
             if path.extension().is_some_and(|it| it == "json") {
@@ -77,7 +106,7 @@ impl LoadRecords {
                 loads.push((record, load));
             }
         }
-        Ok(loads)
+        Ok(Some(loads))
     }
 
     fn remove_oldest_models(&self) -> Result<(), FileError> {
@@ -89,5 +118,67 @@ impl LoadRecords {
             _ = fs::remove_dir_all(directory);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proofgate_core::TaskId;
+    use serde_json::json;
+
+    use super::*;
+    use crate::storage::save_task_id;
+
+    fn save_load(directory: &Path, is_trainable: bool, round: Option<u64>, skipped_names: &[&str]) {
+        let record = json!({
+            "is_trainable": is_trainable,
+            "round_number": round,
+            "skipped_names": skipped_names,
+            "unloaded_names": [],
+        });
+        (LoadRecords::new(directory, Digest::default()).save(Some(&record.to_string()))).unwrap();
+    }
+
+    fn list_skipped_names(directory: &Path) -> Vec<String> {
+        let records = LoadRecords::new(directory, Digest::default());
+        Vec::from_iter(records.list_skipped_names().unwrap())
+    }
+
+    #[test]
+    fn skip_of_a_frozen_module_applies_unless_a_trainable_one_was_loaded() {
+        let state = tempfile::tempdir().unwrap();
+        let directory = state.path().join("bank-1-a");
+        save_load(&directory, false, Some(1), &["head"]);
+        assert_eq!(list_skipped_names(&directory), ["head"]);
+        save_load(&directory, true, Some(1), &["table"]);
+        assert_eq!(list_skipped_names(&directory), ["table"]);
+    }
+
+    #[test]
+    fn skip_applies_to_the_same_task_of_a_restored_cluster() {
+        let state = tempfile::tempdir().unwrap();
+        // Returns the directories of the default task, of "card" and of "wire".
+        let create_cluster = |index: u8| {
+            let cluster = state.path().join(format!("bank-1-{index}"));
+            create_directory(&cluster).unwrap();
+            let [card, wire] = ["card", "wire"].map(|name| {
+                let id = TaskId(Digest::compute(format!("{name}{index}").as_bytes()).0);
+                save_task_id(&cluster, name, id).unwrap();
+                state.path().join(format!("bank-1-{id:.16}"))
+            });
+            [cluster, card, wire]
+        };
+        let (lost, restored) = (create_cluster(1), create_cluster(2));
+        save_load(&lost[0], true, Some(9), &["default"]);
+        save_load(&lost[1], true, Some(9), &["card"]);
+        save_load(&state.path().join("bank-2-1"), true, Some(9), &["other"]);
+        // This load is for scoring.
+        save_load(&restored[0], true, None, &[]);
+        assert_eq!(
+            restored.each_ref().map(|it| list_skipped_names(it)),
+            [vec!["default"], vec!["card"], vec![]]
+        );
+        save_load(&restored[0], true, Some(1), &["new"]);
+        assert_eq!(list_skipped_names(&restored[0]), ["new"]);
     }
 }

@@ -110,6 +110,30 @@ impl Store {
             .collect())
     }
 
+    /// Lists the directories that this bank has for a task of the same name in other clusters, as before a restore.
+    pub fn list_same_task_directories(&self) -> Result<Vec<PathBuf>, FileError> {
+        let others = self.list_other_clusters()?;
+        // The name of each further task, by the end of its directory's name. The default task has none.
+        let mut names = Vec::new();
+        for store in others.iter().chain([self]) {
+            for path in list_paths(&store.directory)? {
+                let name = (path.file_name().and_then(|it| it.to_str()))
+                    .and_then(|it| it.strip_prefix("task-")?.strip_suffix(".bin"));
+                if let Some(name) = name
+                    && let Ok(Some(id)) = read_task_id(&store.directory, name)
+                {
+                    names.push((format!("-{id:.16}"), name.to_owned()));
+                }
+            }
+        }
+        let find_name = |directory: &Path| {
+            let text = directory.to_string_lossy();
+            (names.iter()).find_map(|(suffix, name)| text.ends_with(suffix).then_some(name))
+        };
+        let directories = others.into_iter().map(|it| it.directory);
+        Ok((directories.filter(|it| find_name(it) == find_name(&self.directory))).collect())
+    }
+
     /// Lists the rounds that have a saved submission, oldest first.
     pub fn list_submissions(&self) -> Result<Vec<u64>, FileError> {
         list_rounds(&self.directory, "submission-", ".bin")

@@ -213,7 +213,7 @@ fn check_skipped_tensors(bank: &Bank, base: &Model, tensors: &[TensorView]) -> a
     for tensor in tensors {
         if skipped_names.contains(&*tensor.name) && base.has_changed(tensor)? {
             bail!(
-                "tensor {:?} differs from --base, but load_into has skipped it for that model; give it the values of --base, or pass the module to submit in Python. A program that only scores needs a frozen module",
+                "tensor {:?} differs from --base, but load_into has skipped it for that model; give it the values of --base, or pass the module to submit in Python. A program that only scores needs a state_directory of its own",
                 tensor.name
             );
         }
