@@ -11,6 +11,7 @@ import polars as pl
 import proofgate
 import pyarrow as pa
 import pytest
+import xgboost
 from local_cluster import BINARY
 from query_cluster import TIMEOUT_SECONDS, QueryCluster, start_thread
 
@@ -51,8 +52,12 @@ def test_every_dtype_is_counted_exactly_or_refused(cluster):
     )
     dataframe["long"] = pd.Series([2**60 + 1, 2**60, None, 7], dtype="Int64")
     specification += f"columns.long.categories = [7, {2**60 + 1}]\n"
+    dataframe["cents"] = np.array([-0.01, 0.01, 0.01, 25], np.float32)
+    specification += "columns.cents = { range = [-1, 100000], quantiles = [0, 0.5] }\n"
     asking = cluster.start_stats(specification)
     result = cluster.answer_stats(asking, dataframe)
+    quantiles = [it["value"] for it in result["cents"]["quantiles"].values()]
+    assert quantiles == pytest.approx([-0.01, 0.01], rel=0.01)
     for name in names:
         counts = (
             *result[name]["categories"].values(),
@@ -111,15 +116,12 @@ def test_a_categorical_feature_is_refused(cluster):
 
 def test_extreme_features_score_as_their_bins(cluster):
     limit = float(np.finfo(np.float32).max)
-    values = np.array([np.nan, -limit, 0.1, 0.9, limit, 1e300, np.inf])
+    values = np.array([np.nan, -np.inf, -1e300, -limit, 0.1, 0.9, limit, 1e300, np.inf])
     x, z = np.meshgrid(np.tile(values, 10), [0, 1])
     columns = {"x": x.ravel(), "z": z.ravel()}
     columns["y"] = np.isnan(columns["x"]) & (columns["z"] == 1)
     features = [{"name": name, "cuts": [0.3]} for name in "xz"]
     training = cluster.start_training(STUMPS | {"features": features})
-    refused = columns | {"x": -columns["x"]}
-    with pytest.raises(proofgate.QueryError, match='"x" has -1e300 at index 5'):
-        start_thread(proofgate.trees.answer, cluster.banks[0], refused).result(30)
     booster = cluster.answer_training(training, columns)
     for dump in booster.get_dump(dump_format="json"):
         json.loads(dump)
@@ -127,6 +129,9 @@ def test_extreme_features_score_as_their_bins(cluster):
         scores = model.inplace_predict(pd.DataFrame(columns)[["x", "z"]])
         assert np.array_equal(scores > 0.5, columns["y"])
         assert len(set(scores[~np.isnan(columns["x"])])) == 1
+    data = xgboost.DMatrix(pd.DataFrame({"x": [np.nan, 0.1], "z": [1, 1]}))
+    shap_sums = booster.predict(data, pred_contribs=True).sum(1)
+    assert shap_sums == pytest.approx(booster.predict(data, output_margin=True), abs=1e-4)
 
 
 def test_xgboost_reads_the_model_without_the_locale(cluster):

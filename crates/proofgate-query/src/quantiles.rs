@@ -5,8 +5,9 @@ use crate::{Estimate, estimate::INTERVAL_DEVIATIONS};
 /// The ratio of a bucket's edges. Its middle is within 0.98% of each of its values.
 const EDGE_RATIO: f64 = 1.0195;
 
-/// The ascending edges of the buckets, from the minimum to the maximum. The last bucket includes its upper edge.
-pub(crate) struct Buckets(Vec<f64>);
+/// The ascending edges of the buckets, from the minimum to the maximum, and the resolution. The last bucket includes
+/// its upper edge.
+pub(crate) struct Buckets(Vec<f64>, f64);
 
 impl Buckets {
     /// One bucket has all values whose magnitude is below the positive `resolution`, which count as 0.
@@ -17,14 +18,18 @@ impl Buckets {
         edges.retain(|&edge| minimum < edge && edge < maximum);
         edges.extend([minimum, maximum]);
         edges.sort_by(f64::total_cmp);
-        Self(edges)
+        Self(edges, resolution)
     }
 
     pub fn count_buckets(&self) -> usize {
         self.0.len() - 1
     }
 
-    pub fn find_bucket(&self, value: f64) -> usize {
+    pub fn find_bucket(&self, mut value: f64) -> usize {
+        // The `f32` that is nearest to a resolution of 0.01 is below it.
+        if value.abs() == f64::from(self.1 as f32) {
+            value = self.1.copysign(value);
+        }
         self.0[1..self.count_buckets()].partition_point(|&edge| edge <= value)
     }
 

@@ -11,8 +11,8 @@ const DELIMITERS: [u8; 3] = *b",;\t";
 const MISSING_CELLS: [&str; 13] = [
     "", "NA", "N/A", "n/a", "#N/A", "<NA>", "NULL", "null", "None", "NaN", "nan", "-NaN", "-nan",
 ];
-/// The first cell of a spreadsheet's last row, if that sums the others.
-const TOTAL_CELLS: [&str; 4] = ["total", "totals", "grand total", "sum"];
+/// The first words of a spreadsheet's last row, if that sums the others.
+const TOTAL_LABELS: [&str; 5] = ["total", "totals", "subtotal", "grand total", "sum"];
 
 /// The text of a CSV file whose first line names the columns.
 pub struct RecordsFile<'a>(Cow<'a, str>);
@@ -115,8 +115,9 @@ impl<'a> RecordsFile<'a> {
                 find_line()
             );
             let is_total = header.len() > 1
-                && text[end..].trim_start().is_empty()
-                && (TOTAL_CELLS.iter()).any(|it| record[0].trim().eq_ignore_ascii_case(it));
+                && has_total_label(record[0].trim())
+                && (text[end..].bytes())
+                    .all(|it| it.is_ascii_whitespace() || [delimiter, b'"'].contains(&it));
             ensure!(
                 !is_total,
                 "line {} begins like a row of totals; remove it, or move it up if it is a record",
@@ -198,6 +199,17 @@ impl<'a> RecordsFile<'a> {
     }
 }
 
+/// Returns whether `cell` begins with one of [`TOTAL_LABELS`] as whole words.
+fn has_total_label(cell: &str) -> bool {
+    TOTAL_LABELS.iter().any(|label| {
+        cell.split_at_checked(label.len())
+            .is_some_and(|(start, rest)| {
+                start.eq_ignore_ascii_case(label)
+                    && (rest.is_empty() || rest.starts_with([' ', ':']))
+            })
+    })
+}
+
 /// Returns whether the number in `cell` is also an integer whose thousands `mark` separates.
 fn may_group_thousands(cell: &str, mark: char) -> bool {
     let parts = cell.trim_start_matches(['-', '+']).split_once(mark);
@@ -230,6 +242,7 @@ mod tests {
             "x\r\n1.5\r\n\r\n1.234\r\n",
             "x\r\r\n1.5\r\r\n\"\"\r\r\n1.234\r\r\n",
             "x\r1.5\r\r1.234",
+            "memo,x\nTotal,1.5\n,\nSummer sale,1.234\n",
         ] {
             assert_eq!(read_numbers(text), "[1.5, NaN, 1.234]", "{text:?}");
         }
@@ -263,6 +276,8 @@ mod tests {
                 "memo,x\ntotal,1\na,2\nTotal,3\n\n",
                 "line 4 begins like a row of totals",
             ),
+            ("memo,x\na,2\nTotal:,2\n", "row of totals"),
+            ("memo;x\na;2\nSum of x;2\n;\n\"\";\n", "row of totals"),
             ("x,x\n", "two columns"),
             ("Report\nx,memo\n", "begins with \"Report\""),
             ("", "no column"),
