@@ -259,6 +259,33 @@ fn model_that_is_loaded_with_an_optimizer_state_keeps_its_momentum() {
     }
 }
 
+/// An optimizer state does not say how many rounds it has had.
+#[test]
+#[should_panic(expected = "known issue: the momentum starts early")]
+fn known_issue_loaded_state_of_a_first_round_continues_the_warm_up() {
+    let get_optimizer =
+        |cluster: &Cluster| cluster.get_round().announcement.statement.plan.optimizer;
+    let settings = RoundSettings {
+        training: Default::default(),
+        ..create_settings()
+    };
+    let mut cluster = Cluster::start();
+    cluster.operate(Operation::Configure(settings)).unwrap();
+    cluster.accept_banks(0..2);
+    cluster.publish();
+    let expected = get_optimizer(&cluster);
+    let mut change = create_change(&cluster, 0);
+    change.state = cluster.state.certificates[0].statement.state;
+    order_change(&mut cluster, change);
+    cluster.request_abort();
+    cluster.advance();
+    assert_eq!(
+        get_optimizer(&cluster),
+        expected,
+        "known issue: the momentum starts early"
+    );
+}
+
 #[test]
 fn prior_training_counts_until_another_model_is_loaded() {
     let settings = RoundSettings {

@@ -150,3 +150,13 @@ fn clones_that_are_declared_tied_count_once_in_the_norm() {
         r#""other" differs from "head""#,
     );
 }
+
+/// The file equals one with two layers that start equal and must diverge.
+#[test]
+#[should_panic(expected = "known issue: both clones count")]
+fn known_issue_undeclared_clones_count_once_in_the_norm() {
+    let create_clones = |value| ["embedding", "head"].map(|name| create_matrix(name, &[value]));
+    let model = import_tensors(&create_clones(1.0), &[("*", "shared")]).unwrap();
+    let update = model.compute_update(&create_clones(2.0)).unwrap();
+    assert_eq!(update.weights, [1.0], "known issue: both clones count");
+}

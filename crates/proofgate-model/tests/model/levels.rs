@@ -414,6 +414,18 @@ fn variance_that_rises_at_a_fifth_of_the_banks_has_the_plain_mean() {
     }
 }
 
+/// Two honest banks whose variance rises send the same codes.
+#[test]
+#[should_panic(expected = "known issue: two banks of ten set a variance")]
+fn known_issue_wrong_variance_of_two_banks_in_ten_is_omitted() {
+    let banks = [&[(1, [0.0, 10_000.0]); 2][..], &[(1, [0.0, 1.0]); 8]].concat();
+    let [_, variance] = publish_channel(&banks);
+    assert!(
+        variance < 2.0,
+        "known issue: two banks of ten set a variance: {variance}, expected 1"
+    );
+}
+
 /// At the plain mean, the first levels of the two groups cancel, and the smaller one barely fills the second.
 #[test]
 fn two_groups_of_banks_keep_the_plain_mean() {

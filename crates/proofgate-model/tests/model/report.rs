@@ -429,6 +429,17 @@ fn bounds_stay_while_too_few_banks_train() {
     }
 }
 
+/// The other banks' norms are those of a weight decay without any data.
+#[test]
+#[should_panic(expected = "known issue: the bound clips every bank that trains")]
+fn known_issue_banks_that_only_decay_their_weights_lower_no_bound() {
+    let bound = train_beside_idle_banks("", [4, 11], -1e-3).get_l2_bound();
+    assert!(
+        bound >= 0.1,
+        "known issue: the bound clips every bank that trains: {bound}, expected at least 0.1"
+    );
+}
+
 /// Nothing in the reports tells these trainers from hostile ones, so the operator must admit so few.
 #[test]
 fn few_trainers_set_the_bound_if_min_participants_admits_them() {
