@@ -150,6 +150,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [One site could reopen a finished task](finished-task-is-reopened.md)
 - [A `FlaxLayer` published a negative variance](flax-layer-publishes-negative-variance.md)
 - [Running statistics in a list of Flax leaves were trained](flax-statistics-become-weights.md)
+- [A quantile of float32 amounts of 0.01 was 0](float32-cent-counts-as-zero.md)
 - [The scale of a Keras float8 layer was published as 0](float8-scale-is-published-as-zero.md)
 - [Flower's `LocalDpMod` ended `run_client`](flower-local-noise-ends-client.md)
 - [One exception ended a Flower client with a local tensor](flower-loop-ends-on-first-exception.md)
@@ -166,12 +167,14 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A disk that was full for a moment ended the bank's loop](full-disk-ends-loop.md)
 - [A grant for some tasks showed their names to every bank](grant-discloses-task-name.md)
 - [The history had gaps, and ended early](history-gaps.md)
+- [Every honest bank was refused as stale after a temporary shift of the data](honest-banks-were-refused-as-stale.md)
 - [A hung disk accumulates writes](hung-disk-accumulates-writes.md)
 - [A holder with hung reads got the timeout of a thin link](hung-holder-gets-the-thin-link-timeout.md)
 - [A hung disk of one ingest node paused the body window](hung-ingest-disk-pauses-body-window.md)
 - [Hung ingest disks get banks refused](hung-ingest-disks-refuse-banks.md)
 - [Hung leader disk](hung-leader-disk.md)
 - [Idle tasks saturated the leader](idle-tasks-saturate-the-leader.md)
+- [A running minimum that started at infinity was silently frozen](infinite-buffer-is-frozen.md)
 - [An infinite feature got the score of the missing values](infinite-feature-scores-as-missing.md)
 - [After an eviction, running ingest nodes missed revocations](ingest-nodes-miss-revocations.md)
 - [`identity install` copied a private key into a public file](install-exposes-a-private-key.md)
@@ -209,6 +212,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A mistyped move stopped all rounds, and its correction was refused](mistyped-move-stops-the-cluster.md)
 - [Tensors of a module were left out of the model, or got the wrong role](module-state-is-left-out.md)
 - [Idle connections to the monitoring port used up a node's files](monitor-connections-use-all-files.md)
+- [A bank with the recalibrated base of a new adapter was refused](new-base-statistics-are-refused.md)
 - [A column that all banks began to fill ruined the model](new-column-ruins-the-model.md)
 - [A member with a new disk admitted an evicted coordinator](new-disk-admits-an-evicted-coordinator.md)
 - [A new leader listed nodes as down, and an outage was charged to a bank](new-leader-lists-nodes-as-down.md)
@@ -222,6 +226,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [The noise came from a generator that OpenDP calls non-secure](noise-from-an-unsupported-generator.md)
 - [Results with noise lacked an interval, or missed it too often](noisy-intervals-miss.md)
 - [A request for an expired blob timed out while a node was down](not-found-was-never-final.md)
+- [A module that got an old checkpoint after `load_into` undid the later rounds](old-checkpoint-after-a-load.md)
 - [A renewal of a removed authority blocked later ones](old-renewal-blocks-new-authority.md)
 - [A volume that had missed an eviction was not read, even as the only copy](old-volume-was-not-read.md)
 - [An older export of a task passed as part of a newer one](older-task-export-verifies.md)
@@ -253,6 +258,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A syntax error on the `proxy` line printed the password](proxy-password-in-error.md)
 - [Behind a proxy, an early outage can cost a slow bank its round](proxy-repeats-an-upload.md)
 - [A quarter of the banks made the step 6.25 times as long](quarter-of-the-banks-sets-the-step-gain.md)
+- [Another query spent the budget of a running training](query-spends-the-budget-of-a-training.md)
 - [A query undid a later `configure`](query-undoes-a-later-setting.md)
 - [Saturated CPUs repeated verdicts, claims and headers](queues-repeat-verdicts-claims-and-headers.md)
 - [Raising `class_floor` made every export invalid](raised-class-floor-invalidates-exports.md)
@@ -323,6 +329,8 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [An upgraded bank sent an update of release 0.1 or 0.2 again](rollback-resends-update-of-earlier-release.md)
 - [After an eviction, `operator roster` said "from round 0"](roster-names-round-zero.md)
 - [Round trip minimum outlives its path](round-trip-minimum-outlives-its-path.md)
+- [A Flower client's skipped float16 array was published, negated](rounding-correction-changes-a-withheld-tensor.md)
+- [`proofgate answer` counted a row of totals as a record](row-of-totals-is-counted.md)
 - [A salvage from a cut log lacked orders, and an unsigned export hid its omissions](salvage-hides-lost-orders.md)
 - [The same weights with another metric were "another update"](same-weights-other-metrics.md)
 - [`Model.save` changed a module that was loaded from its file](save-rewrites-a-mapped-file.md)
@@ -347,6 +355,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [The simulator's proxies kept abandoned connection attempts](simulated-proxies-keep-abandoned-dials.md)
 - [`set-sizes` signed the sizes of other banks](sizes-file-read-from-wrong-column.md)
 - [`skip` was ignored for tensors that Transformers renames](skip-ignored-for-renamed-tensors.md)
+- [A skipped tensor was published after a restore, or from a module that was frozen at its load](skip-is-forgotten-after-a-restore.md)
 - [A `skip` was forgotten for the `Model` itself, and for a load from a `Reader`](skip-is-forgotten-for-copies.md)
 - [`submit` applied the `skip` of another task](skip-of-another-task-is-applied.md)
 - [A `skip` outlived a later load of its module](skip-outlives-a-later-load.md)
@@ -386,6 +395,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A process never signed again after its token had closed the session](token-session-is-never-reopened.md)
 - [A default `Trainer` was refused in every round after a rollback](trainer-repeats-its-update.md)
 - [A Flower client's training score was certified as its evaluation](training-score-replaces-failed-evaluation.md)
+- [A training that never had a sum pinned its banks](training-without-a-sum-pins-its-banks.md)
 - [31 trainings used up the cluster's quota of attachments](trainings-exhaust-the-attachment-quota.md)
 - [A checkpoint of Transformers could not be loaded into the class that wrote it](transformers-checkpoint-not-loadable.md)
 - [A nested dict lost its excluded running statistics](tree-loses-excluded-statistics.md)

@@ -31,8 +31,8 @@ A required argument that names the base, like `--base`, would catch some of thes
 
 ## Arrays that are much closer to an earlier model
 
-A required `base` would break every program, and its author would pass the round's model without a thought. So `submit` demands it only for arrays that are linked to no load, and whose distance to an earlier model is under half of that to the round's.
-The process keeps 256 values of each tensor of the first and the last 16 models that it has read. Models before a rollback do not count, nor does a step with under 16 distinct values, nor a Flower client, which could not overrule the check.
+A required `base` would break every program, and its author would pass the round's model without a thought. So `submit` first demanded it only for arrays that are linked to no load, and whose distance to an earlier model is under half of that to the round's.
+The process keeps 256 values of each tensor of the first and the last 16 models that it has read. Models before a rollback do not count, nor does a step with under 16 distinct values.
 
 The ratio comes from 48 simulated trainings in NumPy, of 5 banks and 30 rounds: digits and breast cancer, linear and with a hidden layer, a momentum of 0, 0.5 and 0.9, like and unlike banks, and 5 and 50 local steps. A training counts if any of its rounds is refused.
 
@@ -43,6 +43,6 @@ The ratio comes from 48 simulated trainings in NumPy, of 5 banks and 30 rounds: 
 | **0.5** | 0 | 37 | 10 |
 | 0.25 | 0 | 29 | 3 |
 
-The rest stays open, by the argument above.
+That simulation had only stationary data, and the refusal [stopped honest banks](honest-banks-were-refused-as-stale.md). It is now a warning, and `base` is gone. The bug stays open, by the argument above.
 
 **Tests:** `python/tests/test_provenance.py`.

@@ -71,8 +71,10 @@ def describe_adapter(source: Source, owner: Source) -> tuple[dict[str, str], dic
     }
 
 
-def check_base(recorded: Mapping[str, str], source: Source, names: Collection[str]) -> None:
-    """Fail if one of the tensors `names` of `source` differs from its `recorded` fingerprint."""
+def list_mismatched_names(
+    recorded: Mapping[str, str], source: Source, names: Collection[str]
+) -> list[str]:
+    """Return the tensors `names` of `source` that differ from their `recorded` fingerprint."""
     pairs = match_names(source.tensors, recorded)
     other_names = []
     for name in sorted(pairs.keys() & set(names)):
@@ -81,7 +83,11 @@ def check_base(recorded: Mapping[str, str], source: Source, names: Collection[st
             distance = np.sqrt(np.mean((found - expected) ** 2))
             if not distance <= _RELATIVE_TOLERANCE * expected[0] + _ABSOLUTE_TOLERANCE:
                 other_names.append(name)
-    if other_names:
+    return other_names
+
+
+def check_base(recorded: Mapping[str, str], source: Source, names: Collection[str]) -> None:
+    if other_names := list_mismatched_names(recorded, source, names):
         raise InvalidTensorError(
             f"the base of the module has other values in {format_names(other_names)} than that of"
             " the initial model, so the adapter would compute another function. Load the common"

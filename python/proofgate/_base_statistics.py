@@ -14,7 +14,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
-from proofgate._base_fingerprints import check_base
+from proofgate._base_fingerprints import check_base, list_mismatched_names
 from proofgate._names import format_names
 from proofgate._sources import Source
 from proofgate._storage import is_meta_tensor, is_sharded
@@ -94,7 +94,18 @@ def reset_base_statistics(
         )
     original_tensors = source.tensors | {name: it[1] for name, it in originals.items()}
     if not keep_statistics:
-        check_base(fingerprints, replace(source, tensors=original_tensors), buffers)
+        original_source = replace(source, tensors=original_tensors)
+        if list_mismatched_names(
+            fingerprints, original_source, buffers
+        ) and not list_mismatched_names(fingerprints, source, buffers):
+            # The record is that of a replaced model's base, and the module has the new one.
+            is_new_base, changed_names = True, []
+            originals = {
+                name: (sample, buffer.detach().to("cpu", copy=True))
+                for name, (_, _, buffer) in buffers.items()
+            }
+        else:
+            check_base(fingerprints, original_source, buffers)
     for name, (records, key, buffer) in buffers.items():
         records[key] = originals[name]
         # Writing equal values would copy the pages of a mapped checkpoint.

@@ -12,6 +12,7 @@ from proofgate._matching import Matcher
 from proofgate._names import format_names
 from proofgate._precision import round_array
 from proofgate._sources import Source
+from proofgate._storage import is_meta_tensor
 from proofgate._tensors import decode_tensor, encode_initial_tensors, is_float
 from proofgate.errors import InvalidTensorError
 
@@ -37,6 +38,22 @@ def list_batch_norm_statistics(matcher: Matcher, matches: Mapping[str, str]) -> 
     return names
 
 
+def list_infinite_vectors(matcher: Matcher, source: Source, matches: Mapping[str, str]) -> set[str]:
+    """Return the frozen vectors and scalars that have an infinite value in the model.
+
+    They were taken for masks, but a running minimum or maximum starts that way too.
+    """
+    return {
+        name
+        for local_name, name in matches.items()
+        if matcher.get_role(name) == "frozen"
+        and sum(length > 1 for length in matcher.native.get_shape(name)) <= 1
+        and is_float(tensor := source.tensors[local_name])
+        and not (is_meta_tensor(tensor) or local_name in source.quantized_names)
+        and np.isinf(matcher.copy_array(name)).any()
+    }
+
+
 def check_constants(
     matcher: Matcher, source: Source, matches: Mapping[str, str], constant_names: Collection[str]
 ) -> None:
@@ -49,8 +66,9 @@ def check_constants(
         raise InvalidTensorError(
             f"training has changed {format_names(changed_names)}, which the model has as frozen, so"
             " every round would reset them. To keep your own values, pass these names to load_into"
-            ' as skip. Or the operator declares them "local", or "statistic" to have them averaged.'
-            " If they are constants, keep them out of the optimizer"
+            ' as skip. Or the operator declares them "local", or "statistic" to have them averaged,'
+            " which needs finite initial values. If they are constants, keep them out of the"
+            " optimizer"
         )
 
 

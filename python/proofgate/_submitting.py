@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from proofgate._adapter_loads import check_adapters_loaded, identify_adapters, select_adapter_loads
-from proofgate._constants import check_constants
+from proofgate._constants import check_constants, list_infinite_vectors
 from proofgate._keras import is_keras_model
 from proofgate._load import Load
 from proofgate._loading import find_module_loads, list_bank_loads
@@ -44,8 +44,8 @@ def encode_trained(
     read_saved_loads: Callable[[], Sequence[Load]],
     weights: Weights,
     dtype_name: str | None,
-) -> tuple[list[EncodedTensor], bool]:
-    """Encode `weights` for a submission, and return whether they belong to a loaded module or dict.
+) -> list[EncodedTensor]:
+    """Encode `weights` for a submission.
 
     `own_loads` were made through the round's `Model`, and the saved loads by other processes.
     """
@@ -77,12 +77,17 @@ def encode_trained(
         ):
             tensors.pop(name, None)
     submitted_sources = set(map(matcher.get_tie_source, tensors))
+    unchanged_names = set()  # They have the model's exact values, whatever dtype was loaded.
     for name in sorted(skipped_names | absent_names):
         is_submitted = matcher.get_tie_source(name) in submitted_sources
         if matcher.get_role(name) != "frozen" and not is_submitted:
             first_name = matcher.duplicates.get(name)
-            is_trained = first_name in tensors and name not in skipped_names
-            tensors[name] = tensors[first_name or name] if is_trained else matcher.copy_array(name)
+            is_trained = first_name in tensors and first_name not in unchanged_names
+            if is_trained and name not in skipped_names:
+                tensors[name] = tensors[first_name or name]
+            else:
+                tensors[name] = matcher.copy_array(name)
+                unchanged_names.add(name)
     omitted_names = sorted(matcher.names.keys() - tensors)
     if statistics := [name for name in omitted_names if matcher.get_role(name) == "statistic"]:
         _logger.warning(
@@ -91,6 +96,7 @@ def encode_trained(
         )
     constant_names = {matches[name] for name in source.constant_names & matches.keys()}
     constant_names.update(*(load.constant_names for load in loads))
+    constant_names |= list_infinite_vectors(matcher, source, matches)
     if not loads and list(source.tensors) == list_positions(len(source.tensors)):
         constant_names = set(matches.values())  # Bare arrays do not show which of them are state.
     check_constants(matcher, source, matches, constant_names - skipped_names)
@@ -107,14 +113,14 @@ def encode_trained(
         dtype_name,
     )
     trained_names = {name for name in matcher.names if matcher.get_role(name) == "trained"}
-    encoded = remove_start_rounding(
+    trained_names -= unchanged_names
+    return remove_start_rounding(
         encoded,
         lambda name: matcher.copy_array(name) if name in trained_names else None,
         loaded_dtypes,
         dtype_name,
         bool(loaded_dtypes) and _may_be_exact(matcher, resolution),
     )
-    return encoded, resolution.is_linked
 
 
 def _resolve_weights(

@@ -17,7 +17,6 @@ from numpy.typing import NDArray
 from proofgate import _native
 from proofgate._kept import Origin
 from proofgate._names import format_names
-from proofgate._provenance import check_base_hash
 from proofgate._tensors import EncodedTensor, Weights, decode_tensor
 from proofgate.errors import AlreadySubmittedError, InvalidTensorError, TaskFinishedError
 from proofgate.model import Model
@@ -199,7 +198,6 @@ class Round:
         metrics: Mapping[str, float] | None = None,
         *,
         training_dtype: Any = None,
-        base: Model | None = None,
     ) -> Receipt:
         """Clip, mask, prove and send the difference between `weights` and `model`.
 
@@ -208,16 +206,11 @@ class Round:
         `metrics` has this bank's values of any of `metric_ranges`; only their means are revealed.
         `training_dtype`, such as "bfloat16", is that of weights that were widened after training.
         For master weights of a 16-bit module, it is that of the values from which they started.
-        `base` is the model from which they were trained. It is needed for arrays that no
-        `load_into` has filled, if they are much closer to an earlier model than to `model`.
 
         A round has one submission per bank. A call with the same weights returns the same receipt,
         whatever its metrics, and one with other weights raises `AlreadySubmittedError`. Also raises
         `InvalidTensorError`, `RefusedError`, `OutcomeUnknownError` or `ServiceTimeoutError`.
         """
-        if base is not None:
-            check_base_hash(base.hash, self.model.hash)
-            self.model._is_named_base = True
         return self._submit_tensors(self.model._encode_trained(weights, training_dtype), metrics)
 
     def _submit_tensors(

@@ -107,7 +107,6 @@ def run_client(
     for training_round in bank.iterate_rounds(round_count, task=task):
         model, number = training_round.model, training_round.number
         model._directory = None  # The client trains these arrays, whatever other processes load.
-        model._is_named_base = True
         settings = training_round.settings
         order = _find_order(model, tensor_names)
         arrays = model.convert_to_initial_dtypes()
@@ -178,9 +177,11 @@ def run_client(
         # A reply that omits one of the client's own arrays has not changed it.
         kept_arrays = {name: arrays[name] for name in own_names} | kept_arrays
         trained = {it: trained[it] for it in [*shared, *unknown_names] if it not in extra_names}
-        for name in own_names | (_list_names(model, "frozen") & trained.keys()):
-            if name in own_names or trained[name].shape == model[name].shape:
-                trained[name] = model[name]
+        frozen_names = _list_names(model, "frozen") & trained.keys()
+        unchanged_names = own_names | {
+            name for name in frozen_names if trained[name].shape == model[name].shape
+        }
+        changed = {name: array for name, array in trained.items() if name not in unchanged_names}
         # A score on the training rows must not stand in for a missing one on held-out rows.
         metrics = {name: metrics[name] for name in metrics.keys() - evaluated_names}
         for name in sorted(metrics.keys() & training_round.metric_ranges) if has_evaluation else ():
@@ -196,7 +197,11 @@ def run_client(
         metrics = {} if evaluation is None else metrics | evaluation
         metrics = _select_metrics(metrics, training_round.metric_ranges)
         try:
-            weights = _remove_rounding(model, arrays, _average_ties(model, trained), dtype_name)
+            weights = trained | _remove_rounding(
+                model, arrays, _average_ties(model, changed), dtype_name
+            )
+            # These come last, so that no correction can mix the client's own values into them.
+            weights |= {name: model[name] for name in sorted(unchanged_names)}
             receipts.append(training_round.submit(weights, metrics, **options))
         except InvalidTensorError:
             raise  # The client does not match the model, so every round would fail.

@@ -52,7 +52,6 @@ class Model(Mapping[str, NDArray[Any]]):
         self._native, self._origin, self._matcher = native, origin, Matcher(native)
         self._bank_key = origin.bank.get_key() if origin else None
         self._directory, self._is_read_saved = directory, False
-        self._is_named_base = False  # Whether the caller has said that it trains from this model.
         self._loads: dict[Hashable, Load] = {}
         self._arrays: dict[str, NDArray[Any]] = {}
 
@@ -184,7 +183,7 @@ class Model(Mapping[str, NDArray[Any]]):
             check_model_was_read(
                 self._bank_key, self.hash, is_module, lambda: read_loads() is not None
             )
-        tensors, is_linked = encode_trained(
+        tensors = encode_trained(
             self._matcher,
             self._bank_key,
             list(self._loads.values()),
@@ -192,8 +191,8 @@ class Model(Mapping[str, NDArray[Any]]):
             weights,
             dtype_name,
         )
-        if self._origin and not (is_linked or self._is_named_base):
-            check_not_stale(self._matcher, self._origin, tensors)
+        if self._origin:
+            check_not_stale(self._matcher, self._origin, tensors, is_module_state(weights))
         return tensors
 
 

@@ -265,6 +265,20 @@ def test_a_model_records_the_base_and_the_scaling_of_its_adapter(recorded_model)
     recorded_model.load_into(create_network(1, ["2"]), skip=["*.base_layer.*", "*.running_*"])
 
 
+def test_a_model_whose_base_has_new_statistics_replaces_their_record(recorded_model, tmp_path):
+    recorded_model.load_into(network := create_network(0, ["2"]))
+    recalibrated = change_statistics(create_network(0, ["2"]))
+    adapter = peft.get_peft_model_state_dict(recalibrated)
+    model = proofgate.write_initial_model(tmp_path / "new", adapter)
+    with pytest.raises(proofgate.InvalidTensorError, match="other values in .*running_mean"):
+        model.load_into(network)
+    network.load_state_dict(recalibrated.state_dict())
+    for _ in range(2):
+        model.load_into(network)
+        assert network(ROWS).equal(recalibrated(ROWS))
+        change_statistics(network)
+
+
 def test_a_checkpoint_with_trained_statistics_is_no_original_base(recorded_model):
     network = change_statistics(create_network(0, ["2"]))
     with pytest.raises(proofgate.InvalidTensorError, match="other values in .*running_mean"):

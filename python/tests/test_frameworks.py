@@ -57,6 +57,19 @@ def test_a_new_module_computes_the_outputs_of_the_initial_one(write_model, tmp_p
     assert safetensors.safe_open(tmp_path / "model", "pt").metadata()["format"] == "pt"
 
 
+def test_a_running_minimum_that_starts_at_infinity_is_not_taken_for_a_mask(write_model):
+    network = Network()
+    network.register_buffer("minimum", torch.full((1, 8), torch.inf))
+    (model := write_model(network)).load_into(network)
+    model._encode_trained(network)
+    network.minimum.zero_()
+    for weights in network, copy.deepcopy(network.state_dict()):
+        with pytest.raises(proofgate.InvalidTensorError, match='training has changed "minimum",'):
+            model._encode_trained(weights)
+    model.load_into(network, skip="minimum")
+    model._encode_trained(network)
+
+
 @pytest.mark.parametrize("keep_statistics", [False, True])
 def test_a_module_keeps_its_counters_and_on_request_its_statistics(write_model, keep_statistics):
     initial, module = Network(), Network()

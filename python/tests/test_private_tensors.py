@@ -100,6 +100,24 @@ def test_a_flower_client_must_skip_all_names_of_a_tie(write_model):
     assert run_client(ScriptedBank(model, []), client, skip=["customers", "decoder"])
 
 
+@pytest.mark.parametrize("dtype", [torch.float32, torch.float16])
+def test_a_skipped_float16_array_of_a_flower_client_is_unchanged(write_model, dtype):
+    model = write_model(create_untied_network(torch.clone).to(dtype))
+    own_table = torch.randn(8, 4).half().numpy()
+
+    class Client(NumPyClient):
+        def get_parameters(self, config):
+            return self.fit(list(model.values()), config)[0]
+
+        def fit(self, parameters, config):
+            return [own_table, *parameters[1:]], 1, {}
+
+    run_client(bank := ScriptedBank(model, [None]), Client(), skip="customers")
+    assert [it["customers"].tolist() for it in bank.submissions] == [
+        model["customers"].tolist()
+    ] * 2
+
+
 def test_a_skipped_output_layer_that_the_model_lacks_may_use_a_shared_table(write_model):
     network = nn.ModuleDict({"words": nn.Embedding(6, 2)})
     model = write_model(network, roles={"*": "shared"})

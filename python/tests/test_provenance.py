@@ -168,8 +168,8 @@ def test_known_issue_new_arrays_from_an_earlier_model_are_refused(create_model):
 
 
 @pytest.mark.parametrize("is_rolled_back", [False, True])
-def test_arrays_that_are_much_closer_to_an_earlier_model_need_their_base(
-    create_model, tmp_path, is_rolled_back
+def test_arrays_that_are_much_closer_to_an_earlier_model_pass_with_a_warning(
+    create_model, tmp_path, caplog, is_rolled_back
 ):
     start, step, change = np.random.default_rng(0).normal(size=(3, 1000)).astype("f4")
     bank = SimpleNamespace(get_key=lambda: str(tmp_path), has_replacement=lambda *_: is_rolled_back)
@@ -178,14 +178,40 @@ def test_arrays_that_are_much_closer_to_an_earlier_model_need_their_base(
         model = proofgate.Model(native, Origin(bank, ended_round))
         model._encode_trained({"weight": model["weight"] - step + change})
     stale = {"weight": start + change}
-    if not is_rolled_back:
-        with pytest.raises(proofgate.InvalidTensorError, match="model after round (0|1.) .* base"):
-            model._encode_trained(stale)
-        training_round = SimpleNamespace(model=model, _submit_tensors=lambda *_: None)
-        with pytest.raises(proofgate.InvalidTensorError, match="come from model"):
-            proofgate.Round.submit(training_round, stale, base=create_model(stale))
-        proofgate.Round.submit(training_round, stale, base=model)
+    # Honest training gives these arrays too, after a temporary shift of the data.
     assert len(model._encode_trained(stale)) == 1
+    warnings = [it for it in caplog.messages if "much closer to the model after round" in it]
+    assert len(warnings) == (0 if is_rolled_back else 1)
+
+
+@pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16])
+def test_a_checkpoint_that_was_submitted_for_an_earlier_model_is_refused(
+    create_model, tmp_path, dtype
+):
+    bank = SimpleNamespace(get_key=lambda: str(tmp_path), has_replacement=lambda *_: False)
+    initial, network, step = nn.Linear(8, 8), nn.Linear(8, 8).to(dtype), torch.randn(8, 8) / 10
+
+    def load_next_model(ended_round, change):
+        initial.weight.data += change
+        model = proofgate.Model(create_model(initial)._native, Origin(bank, ended_round))
+        model.load_into(network)
+        return model
+
+    # The same step is honest, also if the 16-bit module rounds two models to the same start.
+    for ended_round in range(2):
+        model = load_next_model(ended_round, 1e-8)
+        network.weight.data += step
+        model._encode_trained(network)
+    best_state = copy.deepcopy(network.state_dict())
+    initial.load_state_dict(best_state)
+    load_next_model(2, 0)._encode_trained(network)
+
+    model = load_next_model(3, step)
+    network.load_state_dict(best_state)
+    for weights in network, best_state:
+        with pytest.raises(proofgate.InvalidTensorError, match="equal those that were trained"):
+            model._encode_trained(weights)
+    assert len(model._encode_trained(dict(best_state))) == 2
 
 
 def test_own_statistics_may_have_started_from_an_earlier_model(create_model):

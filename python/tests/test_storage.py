@@ -53,6 +53,12 @@ def test_an_offloaded_layer_is_loaded(write_model, tmp_path, device, is_base_fro
     np.testing.assert_equal(dict(write_model(network)), dict(model))
 
 
+def test_an_offloaded_16_bit_layer_is_submitted_as_unchanged(write_model, tmp_path):
+    model = write_model(create_network(False))
+    model.load_into(network := offload_base(create_network().bfloat16(), tmp_path, "cpu"))
+    np.testing.assert_equal(encode_submission(model, network)["0.weight"], model["0.weight"])
+
+
 def test_a_layer_that_cannot_be_trained_is_refused_before_training(write_model, tmp_path):
     model = write_model(create_network(False))
     with pytest.raises(proofgate.InvalidTensorError, match='"0.weight" is on the device "meta"'):
