@@ -43,8 +43,16 @@ testers', from a release build. Nothing was measured with 3,000 banks or with at
 | Cores of the leader and of a follower, with 150 running tasks | Two workers saturated | 0.50 and 0.28; 0.20 and 0.14 with all paused |
 | Elections without a fault | About one per minute | None in about a minute |
 
+## All tasks at once
+
+An eviction first settled the tasks one by one, with three round trips each: by count over 75 s for 256 tasks at sites 100 ms apart. A member that failed meanwhile cost 20 s per task and step.
+
+The driver now takes all further tasks through a stage together, after the default task, whose requests carry the orders. Each task keeps its own requests, so no message changed, and a member's failure in one task still affects no other.
+One request for all tasks would have needed new messages, and a list of errors in each answer. The wait ends 10 s after the latest response, since a member syncs the records one by one, or 20 s while a task lacks its majority.
+The test is `round_trips_of_an_eviction_do_not_grow_with_the_tasks`.
+
 ## Limits
 
-- An eviction settles the tasks one by one, with three round trips each. By count, 256 tasks at sites 100 ms apart take over 75 s. A member that fails during the eviction costs 10 s per task and step. Requests that cover all tasks would end both.
+- A member that fails during an eviction costs 10 s per step.
 - Each task's view has one pointer per order, and a restore or the check of a snapshot visits each.
 - Every running task logs its own ticks, and every task exchanges its history and checks the leader's clock by itself. That is the remaining idle load.

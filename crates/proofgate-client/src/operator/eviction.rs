@@ -1,12 +1,12 @@
 //! Runs the eviction's state machine against the remaining coordinators. No step goes through the leader.
 
-use std::{future::pending, time::Duration};
+use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 pub use proofgate_core::eviction::EvictionOptions;
 use proofgate_core::{
     Certificate, CoordinatorId, Digest, Member, Registration, TaskId,
-    eviction::{Driver, DriverKeys, Request, Response, Step},
+    eviction::{Call, Driver, DriverKeys, Request, Response, Step},
     signer::Resolution,
     state::{Approvals, Operation, SignedProposal},
     timeouts::RETRY_DELAY,
@@ -18,7 +18,10 @@ use proofgate_proto::{
     },
 };
 use proofgate_transport::{Code, Rpc};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep, sleep_until},
+};
 
 use super::{Operator, get_unix_time_s};
 use crate::{Error, storage};
@@ -128,12 +131,23 @@ impl Operator {
                     return Ok(certificate);
                 }
                 Step::Wait(wake_time) => wake_time,
-                Step::Send(members, request) => {
+                Step::Send(next_calls) => {
                     let authority = (evicted, approvals.as_ref(), driver.get_chain_head());
-                    let send = |member| {
-                        self.send_request(member, driver.get_task(), request.clone(), authority)
-                    };
-                    (calls, failure) = (members.into_iter().map(send).collect(), None);
+                    (calls, failure) = (FuturesUnordered::new(), None);
+                    let mut order_locks = BTreeMap::<_, Arc<Mutex<()>>>::new();
+                    for Call {
+                        task,
+                        members,
+                        request,
+                    } in next_calls
+                    {
+                        let request = Arc::new(request);
+                        for member in members {
+                            let order_lock = order_locks.entry(member.id).or_default().clone();
+                            let target = (member, order_lock);
+                            calls.push(self.send_request(target, task, request.clone(), authority));
+                        }
+                    }
                     continue;
                 }
             };
@@ -148,7 +162,7 @@ impl Operator {
             };
             tokio::select! {
                 Some(result) = calls.next() => match result {
-                    Ok((member, response)) => driver.record_response(member, response),
+                    Ok((task, member, response)) => driver.record_response(task, member, response),
                     Err(error) => failure = Some(error),
                 },
                 () = wait => {}
@@ -191,13 +205,13 @@ impl Operator {
 
     async fn send_request(
         &self,
-        member: Member,
+        (member, order_lock): (Member, Arc<Mutex<()>>),
         task: Option<TaskId>,
-        request: Request,
+        request: Arc<Request>,
         (evicted, approvals, head): (CoordinatorId, Option<&Approvals>, Digest),
-    ) -> Result<(CoordinatorId, Response), Error> {
+    ) -> Result<(Option<TaskId>, CoordinatorId, Response), Error> {
         let member = &member;
-        let response = match request {
+        let response = match Arc::unwrap_or_clone(request) {
             Request::ReadTranscript { with_receipts } => {
                 Response::State((self.call_member(member, ReadTranscript { with_receipts })).await?)
             }
@@ -215,7 +229,10 @@ impl Operator {
                     )
                 });
                 let full = Freeze(eviction, transcript, approvals, task);
-                Response::Report(self.call_without_orders(member, short, full).await?)
+                Response::Report(
+                    self.call_without_orders(member, &order_lock, short, full)
+                        .await?,
+                )
             }
             Request::Resolve(resolution) => {
                 let short = task.map(|_| {
@@ -230,7 +247,10 @@ impl Operator {
                     )
                 });
                 let full = Resolve(resolution, task, None);
-                Response::Settlement(self.call_without_orders(member, short, full).await?)
+                Response::Settlement(
+                    self.call_without_orders(member, &order_lock, short, full)
+                        .await?,
+                )
             }
             Request::SignReceipts(certificate, changes) => Response::Receipts(
                 (self.call_member(member, SignReceipts(certificate, changes))).await?,
@@ -244,22 +264,33 @@ impl Operator {
                 Response::Installed
             }
         };
-        Ok((member.id, response))
+        Ok((task, member.id, response))
     }
 
     /// Sends `short`, which omits the orders that `member` has from an earlier request. If it has restarted since, it
-    /// refuses that, and gets `full`.
+    /// refuses that, and gets `full`. With `order_lock`, only one of the concurrent calls to it carries the orders.
     async fn call_without_orders<R: Rpc + Clone>(
         &self,
         member: &Member,
+        order_lock: &Mutex<()>,
         short: Option<R>,
         full: R,
     ) -> Result<R::Response, Error> {
-        if let Some(request) = short {
-            match self.call_member(member, request).await {
-                Err(Error::Rejected { .. }) => {}
-                result => return result,
-            }
+        let Some(short) = short else {
+            return self.call_member(member, full).await;
+        };
+        let call_short = || {
+            (self.call_member(member, short.clone())).map(|result| match result {
+                Err(Error::Rejected { .. }) => None,
+                result => Some(result),
+            })
+        };
+        if let Some(result) = call_short().await {
+            return result;
+        }
+        let _exclusive = order_lock.lock().await;
+        if let Some(result) = call_short().await {
+            return result;
         }
         self.call_member(member, full).await
     }

@@ -10,16 +10,19 @@ use bytes::Bytes;
 use ed25519_dalek::{Signature, Signer};
 use itertools::Itertools;
 
-use super::{EvictionError, MemberState, Request, Response};
+use super::{
+    EvictionError, MemberState, Request, Response,
+    stages::{OpenCall, Stage, TaskRequest},
+};
 use crate::{
     AbortReason, Certificate, Committee, CommitteeChain, Consortium, CoordinatorId, Digest, Member,
     Principal, Signed, SigningError, Statement, TaskId, encoding,
-    signer::{Eviction, Report, SealProgress},
+    signer::{Eviction, Report},
     state::{
-        Approvals, AuthorityError, ClusterState, Operation, OperationError, Order, ReceiptBatch,
-        Restart, RestartOrder, SignedProposal, Transcript,
+        Approvals, AuthorityError, ClusterState, Operation, OperationError, Order, Restart,
+        RestartOrder, SignedProposal, Transcript,
     },
-    timeouts::{EVICTION_ABSENCE_TIMEOUT, RETRY_DELAY, compute_finish_timeout},
+    timeouts::{EVICTION_ABSENCE_TIMEOUT, compute_finish_timeout},
 };
 
 /// The operator, and what makes its attempt unique.
@@ -38,12 +41,23 @@ pub struct DriverKeys {
 #[derive(Debug)]
 #[allow(clippy::large_enum_variant, reason = "one value exists at a time")]
 pub enum Step {
-    /// Drops the calls in progress, and repeats the request to each member until it answers.
-    Send(Vec<Member>, Request),
+    /// Drops the calls in progress, and makes all of these at once. Each is repeated until its member answers.
+    Send(Vec<Call>),
     /// Waits for a response, or until this time.
     Wait(Option<Duration>),
     /// The eviction is complete. It has ended the round of this certificate.
     Done(Option<Certificate>),
+}
+
+/// One request, and its receivers.
+#[derive(Debug)]
+pub struct Call {
+    /// The further task that it concerns.
+    pub task: Option<TaskId>,
+    /// The receivers.
+    pub members: Vec<Member>,
+    /// The request.
+    pub request: Request,
 }
 
 /// What an eviction accepts that it otherwise refuses.
@@ -59,19 +73,14 @@ pub struct EvictionOptions {
     pub accepts_lost_rounds: bool,
 }
 
-/// The request whose responses the driver awaits.
+/// The requests whose responses the driver awaits.
 pub(super) enum Phase {
     Start,
     Survey,
-    /// Holds the time at which a sealed round is given up.
-    Finish(Duration),
-    /// The pause before the next `LimitSeals` for this round.
-    Pause(Duration, u64),
-    Freeze,
+    Stage(Stage),
+    /// The pause before these requests of [`Stage::Finish`].
+    Pause(Stage, Vec<(Option<TaskId>, TaskRequest)>),
     Read,
-    Resolve,
-    SignAnnouncement,
-    SignReceipts(ReceiptBatch),
     Install,
 }
 
@@ -88,19 +97,21 @@ pub struct Driver {
     pub(super) lost_rounds: Vec<u64>,
     /// Whether the restart pauses the cluster, since it may lack a confirmed order.
     must_pause: bool,
-    phase: Phase,
-    /// The members that were asked, and their responses.
+    pub(super) phase: Phase,
+    /// The members that were asked, and their responses for the current task.
     asked: Vec<Member>,
-    responses: BTreeMap<CoordinatorId, Response>,
+    pub(super) responses: BTreeMap<CoordinatorId, Response>,
+    /// The request of each task that has yet to complete the current stage.
+    pub(super) open_calls: BTreeMap<Option<TaskId>, OpenCall>,
     /// The replaced members without which a task's committee has no majority, once a survey has shown them. They take
     /// part in the steps of those tasks, and count for nothing else.
     leavers: Option<Vec<Member>>,
     /// Their responses to a request that names no task.
     leaver_responses: BTreeMap<CoordinatorId, Response>,
     /// When the wait for the other members ends, once a majority has answered; or the end of a pause.
-    wake_time: Option<Duration>,
+    pub(super) wake_time: Option<Duration>,
     /// The committee that signs the settlement.
-    committee: Committee,
+    pub(super) committee: Committee,
     epoch: u32,
     /// The transcripts of the members.
     pub(super) transcripts: Vec<Transcript>,
@@ -109,14 +120,14 @@ pub struct Driver {
     /// The state that follows from both.
     pub(super) state: ClusterState,
     pub(super) settled_certificate: Option<Certificate>,
-    /// The further task that the current request concerns.
+    /// The further task whose step is being decided.
     pub(super) task: Option<TaskId>,
     /// The signed eviction, and the orders with which a member verifies it.
     pub(super) freeze: Option<(Signed<Eviction>, Transcript)>,
     /// The reports of the frozen signers, by task.
     pub(super) reports: BTreeMap<Option<TaskId>, Vec<Report>>,
     /// Why further tasks have lost rounds or were not settled.
-    task_errors: Vec<EvictionError>,
+    pub(super) task_errors: Vec<EvictionError>,
 }
 
 impl Driver {
@@ -146,6 +157,7 @@ impl Driver {
             phase: Phase::Start,
             asked: Vec::new(),
             responses: BTreeMap::new(),
+            open_calls: BTreeMap::new(),
             leavers: None,
             leaver_responses: BTreeMap::new(),
             wake_time: None,
@@ -178,11 +190,6 @@ impl Driver {
         &self.lost_rounds
     }
 
-    /// Returns the further task that the request of the latest [`Step::Send`] concerns.
-    pub fn get_task(&self) -> Option<TaskId> {
-        self.task
-    }
-
     /// Returns the head of the orders in the latest [`Request::Resolve`].
     pub fn get_chain_head(&self) -> Digest {
         self.state.operator_chain.get_head()
@@ -208,12 +215,24 @@ impl Driver {
         members.find(|&id| has_left && state.registry.get_site(id.into()) == Some(site))
     }
 
-    /// Records the `response` of `member` to the request of the latest [`Step::Send`].
-    pub fn record_response(&mut self, member: CoordinatorId, response: Response) {
-        match self.task.is_none() && self.committee.find_member(member).is_none() {
-            true => self.leaver_responses.insert(member, response),
-            false => self.responses.insert(member, response),
+    /// Records the `response` of `member` to the call for `task` of the latest [`Step::Send`].
+    pub fn record_response(
+        &mut self,
+        task: Option<TaskId>,
+        member: CoordinatorId,
+        response: Response,
+    ) {
+        let responses = match self.open_calls.get_mut(&task).filter(|_| task.is_some()) {
+            Some(call) => {
+                // A member syncs the records of the tasks one by one, so the timeout counts from the latest response.
+                self.wake_time = None;
+                &mut call.responses
+            }
+            None if task.is_some() => return,
+            None if self.committee.find_member(member).is_none() => &mut self.leaver_responses,
+            None => &mut self.responses,
         };
+        responses.insert(member, response);
         // Any member can show that the committee has changed, or that another one is revoked.
         if matches!(self.phase, Phase::Survey) {
             self.restore_responses();
@@ -222,23 +241,6 @@ impl Driver {
 
     /// Returns the next step at time `now`.
     pub fn advance(&mut self, now: Duration) -> Result<Step, EvictionError> {
-        let mut result = self.run_phase(now);
-        // No further task blocks an eviction for good.
-        while self.task.is_some()
-            && let Err(cause) = result
-        {
-            let error =
-                EvictionError::Task(self.get_task_state().get_task_name().into(), cause.into());
-            if !self.options.accepts_lost_rounds {
-                return Err(error);
-            }
-            self.task_errors.push(error);
-            result = self.settle_next_task();
-        }
-        result
-    }
-
-    fn run_phase(&mut self, now: Duration) -> Result<Step, EvictionError> {
         let has_new_committee = *self.state.committees.get_latest() != self.committee;
         match self.phase {
             Phase::Start => return Ok(self.start_survey(None)),
@@ -255,36 +257,21 @@ impl Driver {
         }
         match std::mem::replace(&mut self.phase, Phase::Start) {
             Phase::Start | Phase::Survey => self.complete_survey(now),
-            Phase::Finish(end_time) => self.finish_sealed_round(now, end_time),
-            Phase::Pause(end_time, round) => {
-                Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(round)))
-            }
-            Phase::Freeze => {
-                let reports = self.select_responses(|response| match response {
-                    Response::Report(report) => Some(report.clone()),
-                    _ => None,
-                });
-                self.reports.insert(self.task, reports);
-                Ok(self.freeze_next_task())
-            }
+            Phase::Stage(stage) => self.continue_stage(stage, now),
+            Phase::Pause(stage, requests) => Ok(self.send_to_tasks(stage, requests)),
             Phase::Read => self.complete_read(),
-            Phase::Resolve => self
-                .record_settlement()
-                .and_then(|()| self.complete_announcement()),
-            Phase::SignAnnouncement => self.record_announcement(),
-            Phase::SignReceipts(batch) => self.record_receipts(batch),
             Phase::Install => Ok(Step::Done(self.settled_certificate.take())),
         }
     }
 
     /// Returns whether the phase has its responses. A member that has not answered is not asked again.
     fn collect_responses(&mut self, now: Duration) -> bool {
-        if self.task.is_some() {
-            // A member may lack the records of this task, and still be needed for the others.
-            let wake_time = *self
-                .wake_time
-                .get_or_insert(now + 2 * EVICTION_ABSENCE_TIMEOUT);
-            return now >= wake_time || self.responses.len() >= self.list_targets().len();
+        if self.open_calls.keys().any(Option::is_some) {
+            // A member may lack the records of one task, and still be needed for the others.
+            let has_majorities = self.open_calls.values().all(OpenCall::has_majority);
+            let timeout = EVICTION_ABSENCE_TIMEOUT * if has_majorities { 1 } else { 2 };
+            let wake_time = *self.wake_time.get_or_insert(now + timeout);
+            return now >= wake_time || self.open_calls.values().all(OpenCall::is_answered);
         }
         let is_active = |member: &&Member| !self.state.roster.is_revoked(member.id.into());
         let (answered, silent): (Vec<_>, Vec<_>) = (self.asked.iter().filter(is_active).cloned())
@@ -373,7 +360,7 @@ impl Driver {
         let models = self.state.list_tasks().filter_map(|task| task.model);
         let model_length = models.map(|(state, _)| state.model.length).sum();
         let end_time = now + compute_finish_timeout(model_length);
-        Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(0)))
+        self.start_stage(Stage::Finish(end_time))
     }
 
     /// Lists the further tasks in whose committee `leavers` and the members that have answered are no majority.
@@ -402,7 +389,7 @@ impl Driver {
     /// Fails, while the cluster still runs, if the remaining members could not settle a task.
     fn check_task_majorities(&self) -> Result<(), EvictionError> {
         let leavers = self.leavers.as_deref().unwrap_or_default();
-        let lagging = self.list_stranded_tasks(leavers).next();
+        let lagging = (self.list_stranded_tasks(leavers)).find(|task| !self.is_settled(task));
         match lagging.filter(|_| !self.options.accepts_lost_rounds) {
             Some(task) => Err(EvictionError::Task(
                 task.get_task_name().into(),
@@ -446,33 +433,7 @@ impl Driver {
         })
     }
 
-    /// The evicted coordinator may know the sum of a sealed round, so that is aborted only after `end_time`.
-    fn finish_sealed_round(
-        &mut self,
-        now: Duration,
-        end_time: Duration,
-    ) -> Result<Step, EvictionError> {
-        let members = self.select_responses(|response| match *response {
-            Response::Progress(progress) => Some(progress),
-            _ => None,
-        });
-        let get_maximum = |select: fn(&SealProgress) -> u64| members.iter().map(select).max();
-        let round = get_maximum(|progress| progress.sealed_round).unwrap_or(0);
-        let ended_count = members.iter().filter(|it| it.ended_round >= round).count();
-        let is_ended = ended_count >= self.committee.get_majority()
-            || get_maximum(|progress| progress.certified_round) >= Some(round);
-        if is_ended || now >= end_time {
-            return match self.select_next_task() {
-                true => Ok(self.send(Phase::Finish(end_time), Request::LimitSeals(0))),
-                false => self.freeze_signers(),
-            };
-        }
-        self.phase = Phase::Pause(end_time, round);
-        self.wake_time = Some(now + RETRY_DELAY);
-        Ok(Step::Wait(self.wake_time))
-    }
-
-    fn freeze_signers(&mut self) -> Result<Step, EvictionError> {
+    pub(super) fn freeze_signers(&mut self) -> Result<Step, EvictionError> {
         let eviction = Eviction {
             evicted: self.evicted,
             order: self.state.operator_chain.get_head(),
@@ -488,30 +449,8 @@ impl Driver {
             orders: self.state.operator_chain.get_orders().to_vec(),
             ..Transcript::default()
         };
-        let eviction = self.sign(eviction)?;
-        self.freeze = Some((eviction.clone(), transcript.clone()));
-        Ok(self.send(
-            Phase::Freeze,
-            Request::Freeze(eviction, transcript, self.get_approvals()),
-        ))
-    }
-
-    /// Freezes the signers of the next task that has no reports. Once all have, it reads what the members hold.
-    fn freeze_next_task(&mut self) -> Step {
-        self.task = (self.state.tasks.keys().copied())
-            .find(|&task| !self.reports.contains_key(&Some(task)));
-        match self.freeze.clone().filter(|_| self.task.is_some()) {
-            Some((eviction, transcript)) => self.send(
-                Phase::Freeze,
-                Request::Freeze(eviction, transcript, self.get_approvals()),
-            ),
-            None => self.send(
-                Phase::Read,
-                Request::ReadTranscript {
-                    with_receipts: true,
-                },
-            ),
-        }
+        self.freeze = Some((self.sign(eviction)?, transcript));
+        self.start_stage(Stage::Freeze)
     }
 
     /// Starts the settlement of the default task, unless the responses show what the survey has not.
@@ -523,22 +462,17 @@ impl Driver {
             return Ok(self.start_survey(None));
         }
         if (self.state.tasks.keys()).any(|&task| !self.reports.contains_key(&Some(task))) {
-            return Ok(self.freeze_next_task());
+            return self.start_further_tasks(Stage::Freeze);
         }
-        let (resolution, absent) = (self.create_resolution()?, self.list_absent());
+        self.create_resolution()?;
+        let absent = self.list_absent();
         // The evicted coordinator and each absent member may have confirmed any order.
         let transcripts = Vec::from_iter(&self.transcripts);
         if !absent.is_empty() && self.state.may_lack_order(&transcripts, absent.len() + 1) {
             return Err(EvictionError::ForkedOrders { absent });
         }
         self.must_pause = self.check_order_witnesses()?;
-        self.resolve_round(resolution)
-    }
-
-    /// Makes the task after the current one current, and returns whether there is one. The default task is the first.
-    pub(super) fn select_next_task(&mut self) -> bool {
-        self.task = (self.state.tasks.keys().copied()).find(|&task| Some(task) > self.task);
-        self.task.is_some()
+        self.start_stage(Stage::Settle)
     }
 
     /// Returns the chain with the orders of this eviction, `eviction_count` of which evict. Fails unless each is authorized.
@@ -577,7 +511,7 @@ impl Driver {
         Ok(chain.get_orders().to_vec())
     }
 
-    fn get_approvals(&self) -> Option<Approvals> {
+    pub(super) fn get_approvals(&self) -> Option<Approvals> {
         self.proposal.as_ref().map(|it| it.approvals.clone())
     }
 
@@ -653,17 +587,26 @@ impl Driver {
         (self.state).restore_further_tasks(&self.consortium, &[task], &transcripts);
     }
 
+    /// Sends a `request` that concerns the whole cluster.
     pub(super) fn send(&mut self, phase: Phase, request: Request) -> Step {
+        self.enter_phase(phase);
+        let (task, members) = (None, self.list_targets());
+        Step::Send(vec![Call {
+            task,
+            members,
+            request,
+        }])
+    }
+
+    pub(super) fn enter_phase(&mut self, phase: Phase) {
         (self.phase, self.wake_time) = (phase, None);
         self.responses.clear();
         self.leaver_responses.clear();
-        Step::Send(self.list_targets(), request)
     }
 
-    /// Lists the members to which the current request goes. Only those with a seat in a task settle it.
-    fn list_targets(&self) -> Vec<Member> {
-        let is_for_all =
-            self.task.is_none() || matches!(self.phase, Phase::Finish(_) | Phase::Freeze);
+    /// Lists the members to which the request of the current task goes. Only those with a seat in a task settle it.
+    pub(super) fn list_targets(&self) -> Vec<Member> {
+        let is_for_all = self.task.is_none() || !matches!(self.phase, Phase::Stage(Stage::Settle));
         let members =
             (self.asked.iter()).filter(|it| is_for_all || has_seat(self.get_task_state(), it));
         members.chain(self.list_target_leavers()).cloned().collect()

@@ -8,7 +8,7 @@
 //! 4. **Settle.** They sign the end of the round, and the announcement or the receipts that a round lacks.
 //! 5. **Restart.** They found a new Raft group on [`ClusterState::restore`](crate::state::ClusterState::restore).
 //!
-//! Steps 2 to 4 run once for each task, and every signer is frozen before any task is settled. A task that has yet to
+//! Steps 2 to 4 run for all further tasks at once, and every signer is frozen before any task is settled. A task that has yet to
 //! hand over may need the member that leaves, which then takes part in that task's steps and founds the new group.
 //!
 //! The driver stores nothing. Each attempt takes an epoch above every one that a signer has frozen for,
@@ -19,10 +19,11 @@ mod driver;
 mod error;
 mod responder;
 mod settlement;
+mod stages;
 
 use std::sync::Arc;
 
-pub use driver::{Driver, DriverKeys, EvictionOptions, Step};
+pub use driver::{Call, Driver, DriverKeys, EvictionOptions, Step};
 pub use error::EvictionError;
 pub use responder::Responder;
 

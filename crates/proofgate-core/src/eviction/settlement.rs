@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use super::{
     EvictionError, Request, Response,
-    driver::{Driver, Phase, Step},
+    driver::Driver,
+    stages::{TaskPhase, TaskStep},
 };
 use crate::{
     Committee, Endorsed, Signed, Statement,
@@ -78,7 +79,25 @@ impl Driver {
         Ok(resolution)
     }
 
-    pub(super) fn resolve_round(&mut self, resolution: Resolution) -> Result<Step, EvictionError> {
+    /// Returns whether the further `task` is finished, and each of its rounds has ended or was given up by an earlier
+    /// eviction. It then needs no majority of its own committee, which may be lost for good.
+    pub(super) fn is_settled(&self, task: &ClusterState) -> bool {
+        let transcripts = (self.transcripts.iter()).filter_map(|it| it.tasks.get(&task.get_task()));
+        let mut announcements = transcripts.flat_map(|it| &it.announcements);
+        task.has_ended()
+            && announcements.all(|it| {
+                task.get_certificate(it.statement.round).is_some()
+                    || self.state.predates_eviction(&it.statement)
+            })
+    }
+
+    pub(super) fn resolve_round(&mut self) -> TaskStep {
+        let (resolution, state) = (self.create_resolution()?, self.get_task_state());
+        if resolution.reports.len() < state.committees.get_latest().get_majority()
+            && self.is_settled(state)
+        {
+            return self.complete_receipts(u64::MAX);
+        }
         let consortium = self.consortium.to_task(self.get_task_state().get_task());
         (resolution.decide_with_chain(&consortium, &self.state.operator_chain)).map_err(
             |denial| EvictionError::Unresolved {
@@ -86,15 +105,7 @@ impl Driver {
                 absent: self.list_absent(),
             },
         )?;
-        Ok(self.send(Phase::Resolve, Request::Resolve(resolution)))
-    }
-
-    /// Starts the settlement of the next task or, after the last, the restart.
-    pub(super) fn settle_next_task(&mut self) -> Result<Step, EvictionError> {
-        match self.select_next_task() {
-            true => self.resolve_round(self.create_resolution()?),
-            false => self.install_restart(),
-        }
+        Ok(Some((TaskPhase::Resolve, Request::Resolve(resolution))))
     }
 
     pub(super) fn record_settlement(&mut self) -> Result<(), EvictionError> {
@@ -130,7 +141,7 @@ impl Driver {
     }
 
     /// Asks for signatures on the announcement of the last round, if that has ended before any log held a majority.
-    pub(super) fn complete_announcement(&mut self) -> Result<Step, EvictionError> {
+    pub(super) fn complete_announcement(&mut self) -> TaskStep {
         self.restore_current_task();
         let state = self.get_task_state();
         let held = self.list_transcripts().flat_map(|it| &it.announcements);
@@ -148,12 +159,12 @@ impl Driver {
             })
         });
         match request {
-            Some(request) => Ok(self.send(Phase::SignAnnouncement, request)),
+            Some(request) => Ok(Some((TaskPhase::SignAnnouncement, request))),
             None => self.complete_receipts(0),
         }
     }
 
-    pub(super) fn record_announcement(&mut self) -> Result<Step, EvictionError> {
+    pub(super) fn record_announcement(&mut self) -> TaskStep {
         let signatures = self.select_responses(|response| match response {
             Response::Announcement(signed) => Some(signed.clone()),
             _ => None,
@@ -170,7 +181,7 @@ impl Driver {
     }
 
     /// Asks for the receipts of the next published round after `last_round` that lacks any.
-    fn complete_receipts(&mut self, last_round: u64) -> Result<Step, EvictionError> {
+    fn complete_receipts(&mut self, last_round: u64) -> TaskStep {
         self.restore_current_task();
         let state = self.get_task_state();
         let batches = self.list_transcripts().flat_map(|it| &it.batches);
@@ -191,10 +202,10 @@ impl Driver {
                 });
             }
             self.lost_rounds.extend(rounds);
-            return self.settle_next_task();
+            return Ok(None);
         };
         let request = Request::SignReceipts(certificate.clone(), self.list_committee_changes());
-        Ok(self.send(Phase::SignReceipts(batch.clone()), request))
+        Ok(Some((TaskPhase::SignReceipts(batch.clone()), request)))
     }
 
     /// Lists the published rounds whose receipts or announcement the restart would drop before they expire.
@@ -235,7 +246,7 @@ impl Driver {
     pub(super) fn record_receipts(
         &mut self,
         ReceiptBatch { endorsed, headers }: ReceiptBatch,
-    ) -> Result<Step, EvictionError> {
+    ) -> TaskStep {
         let round = endorsed.statement.round;
         let signatures = self.select_responses(|response| match response {
             Response::Receipts(signed) => Some(signed.clone()),

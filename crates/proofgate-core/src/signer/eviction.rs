@@ -172,7 +172,7 @@ impl RecordSummary {
 }
 
 /// How far a signer is from ending what it has sealed. Each field is a round number, or 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SealProgress {
     /// The signer's round, if it has signed the seal.
     pub sealed_round: u64,

@@ -18,7 +18,7 @@ use std::{
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use proofgate_core::{
     AcceptanceBatch, Announcement, Certificate, Endorsed, OperatorRole, Role, Signed, TaskId,
     eviction::{MemberState, Responder},
@@ -348,7 +348,10 @@ impl Evictor {
         peer: Peer,
         LimitSeals(last_round, task, evicted, approvals): LimitSeals,
     ) -> Result<SealProgress, Status> {
-        let signer = self.signers.get_signer(task)?;
+        // A member whose log lacks the task seals none of its rounds, and may never get that log.
+        let Ok(signer) = self.signers.get_signer(task) else {
+            return Ok(SealProgress::default());
+        };
         let is_authorized = {
             let (state, approvals) = (self.applied.read(), approvals.as_ref());
             check_operator(&state, &peer, OperatorRole::Admin).is_ok()
@@ -401,9 +404,8 @@ impl Evictor {
             }
             // No signer gets ahead of the saved state. One that fails here is frozen again before it reports.
             freeze(None, self.signer.clone()).await?;
-            for (task, signer) in self.signers.list_signers() {
-                _ = freeze(task, signer).await;
-            }
+            let signers = self.signers.list_signers().into_iter();
+            join_all(signers.map(|(task, signer)| freeze(task, signer))).await;
             failpoint::trigger("signer_frozen");
             let saved = self.run_responder(|it, node| store_suspended_state(node, it.state));
             saved.await.map_err(to_retry)?;

@@ -427,3 +427,42 @@ async fn signer_record_of_a_task_that_is_lost_with_the_order_record_is_not_creat
     .await;
     assert!(!record_path.exists());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finished_task_that_has_lost_its_majority_blocks_no_later_eviction() {
+    let (cluster, ..) = start_lagging_task().await;
+    cluster.kill_node(parse_principal("coordinator-2"));
+    cluster.run_operator("evict coordinator-3 --accept-lost-rounds");
+    cluster.run_operator("task finish wire");
+    cluster.run_operator("evict coordinator-99 --non-member");
+    cluster.run_round(&cluster.open_banks()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn eviction_does_not_wait_for_a_member_whose_log_lacks_a_task() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let task = get_task_id(&create_task(&cluster, "wire").await[0]);
+    let node = parse_principal("coordinator-1");
+    let member = cluster
+        .operator
+        .get_session()
+        .get_committees()
+        .get_latest()
+        .members[0]
+        .clone();
+    cluster.kill_nodes();
+    cluster.wipe_node(node).unwrap();
+    cluster.start_node(node).unwrap();
+    let request = proofgate_proto::operator::LimitSeals(0, Some(task), CoordinatorId(99), None);
+    let (client, endpoint) = (
+        cluster.operator.get_session().get_client(),
+        proofgate_proto::get_endpoint(&member),
+    );
+    wait_until("the member answers for the task", async || {
+        client
+            .call(&endpoint, request.clone(), TIMEOUT)
+            .await
+            .is_ok()
+    })
+    .await;
+}

@@ -76,15 +76,21 @@ fn release_successor(options: EvictionOptions) -> (Run, Driver) {
 fn eviction_of_a_coordinator_that_its_own_site_has_replaced_names_the_replacement() {
     let (mut run, mut driver) = release_successor(EvictionOptions::default());
     let error = loop {
-        let (members, request) = match driver.advance(Duration::ZERO) {
-            Ok(Step::Send(members, request @ Request::ReadTranscript { .. })) => (members, request),
+        let Call {
+            members, request, ..
+        } = match driver.advance(Duration::ZERO) {
+            Ok(Step::Send(mut calls))
+                if matches!(calls[0].request, Request::ReadTranscript { .. }) =>
+            {
+                calls.remove(0)
+            }
             Ok(_) => panic!("the eviction trusts the replacement"),
             Err(error) => break error,
         };
         for member in members {
             let index = run.world.nodes.iter().position(|it| it.id == member.id);
             let response = run.deliver_own_request(index.unwrap(), &request, false);
-            driver.record_response(member.id, response.unwrap());
+            driver.record_response(None, member.id, response.unwrap());
         }
     };
     let expected = CoordinatorId(REPLACEMENT_ID);
@@ -123,9 +129,12 @@ fn member_at_the_evicted_site_cannot_exhaust_the_epochs() {
         ..EvictionOptions::default()
     });
     loop {
-        let Step::Send(members, request) = driver.advance(Duration::ZERO).unwrap() else {
+        let Step::Send(mut calls) = driver.advance(Duration::ZERO).unwrap() else {
             panic!()
         };
+        let Call {
+            members, request, ..
+        } = calls.remove(0);
         for member in members {
             let index = run
                 .world
@@ -139,7 +148,7 @@ fn member_at_the_evicted_site_cannot_exhaust_the_epochs() {
             if let (Response::State(state), REPLACEMENT_ID) = (&mut response, member.id.0) {
                 state.frozen_epoch = u32::MAX - 1;
             }
-            driver.record_response(member.id, response);
+            driver.record_response(None, member.id, response);
         }
         if matches!(request, Request::Freeze(..)) {
             break;

@@ -62,6 +62,8 @@ struct Run {
     unreliable_index: usize,
     /// Every request so far, with its receiver and its task. Any of them may arrive again.
     sent: Vec<(usize, Option<TaskId>, Request)>,
+    /// The round trips of all attempts.
+    step_count: usize,
     /// The signers and the invariants of each further task that any log has held.
     tasks: BTreeMap<TaskId, Run>,
     /// The chain up to the latest order whose command has succeeded.
@@ -93,6 +95,7 @@ fn create_run(seed: u64) -> Run {
         replicas,
         headers: BTreeMap::new(),
         sent: Vec::new(),
+        step_count: 0,
         tasks: BTreeMap::new(),
         confirmed_orders: Vec::new(),
         accepts_lost_orders: false,
@@ -233,15 +236,22 @@ impl Run {
                         .inspect(|&it| self.world.oracle.count_event(events[usize::from(it)]));
                     return Some(());
                 }
-                Step::Send(members, request) => {
-                    let committee = Committee {
+                Step::Send(next_calls) => {
+                    self.step_count += 1;
+                    calls.clear();
+                    for Call {
+                        task,
                         members,
-                        ..committees.get_latest().clone()
-                    };
-                    calls = Vec::from_iter(
-                        self.list_members(&committee)
-                            .map(|index| (index, driver.get_task(), request.clone())),
-                    );
+                        request,
+                    } in next_calls
+                    {
+                        let committee = Committee {
+                            members,
+                            ..committees.get_latest().clone()
+                        };
+                        let indexes = self.list_members(&committee);
+                        calls.extend(indexes.map(|index| (index, task, request.clone())));
+                    }
                     self.sent.extend(calls.iter().cloned());
                     if calls
                         .extract_if(.., |(index, ..)| Some(*index) == down_index)
@@ -271,7 +281,7 @@ impl Run {
                     if let Some(response) =
                         self.deliver_request(*index, *task, request, is_interrupted)
                     {
-                        driver.record_response(self.world.nodes[*index].id, response);
+                        driver.record_response(*task, self.world.nodes[*index].id, response);
                         calls.swap_remove(position);
                     }
                 }

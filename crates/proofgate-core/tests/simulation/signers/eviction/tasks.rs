@@ -237,6 +237,25 @@ fn every_task_survives_an_eviction() {
     });
 }
 
+#[test]
+fn round_trips_of_an_eviction_do_not_grow_with_the_tasks() {
+    let count_round_trips = |added_count: usize| {
+        let (mut run, mut cluster) = start_run(0);
+        for number in 0..added_count {
+            let task = create_task(&cluster.state, &format!("task-{number}"));
+            let operations = list_task_operations(&task, create_settings(), BANK_COUNT);
+            for (index, operation) in (200 + 10 * number..).zip(operations) {
+                cluster.apply(create_operate_command(&cluster.state, index, operation));
+            }
+        }
+        (0..3).for_each(|index| answers::install_snapshot(&mut run, index, &cluster.state));
+        let state = answers::evict_leader(&mut run);
+        assert_eq!(state.tasks.len(), added_count + 1);
+        run.step_count
+    };
+    assert_eq!(count_round_trips(8), count_round_trips(0));
+}
+
 /// Returns a run in which the cluster has replaced its first honest member, and the task has not.
 fn leave_task_behind() -> (Run, Cluster) {
     let (mut run, mut cluster) = start_run(0);
