@@ -9,6 +9,7 @@ use proofgate_client::{Operator, RetainedData};
 use proofgate_core::NamedTask;
 
 use super::{
+    layout::Index,
     outdated::{describe_missed_rounds, list_outdated_tasks},
     rounds::{Omission, RoundFiles},
     source::ClusterSource,
@@ -26,15 +27,16 @@ pub async fn export_cluster(
     path: &Path,
     has_all_tasks: bool,
 ) -> anyhow::Result<()> {
-    let omissions = export_task(operator, path, has_all_tasks).await?;
+    let omissions = export_task(operator, path, has_all_tasks, None).await?;
     report_omissions(&omissions, "the next one adds what has become available")
 }
 
-/// Returns what the export lacks.
+/// Returns what the export lacks. The bundles that are lost after `reported_round` are new; it defaults to the last one at `path`.
 async fn export_task(
     operator: &Operator,
     path: &Path,
     has_all_tasks: bool,
+    reported_round: Option<u64>,
 ) -> anyhow::Result<Vec<String>> {
     let (session, task) = (
         operator.get_session(),
@@ -56,7 +58,7 @@ async fn export_task(
     }
 
     // By name, why the export of a task has failed, and what it lacks.
-    let mut task_results = BTreeMap::new();
+    let (mut task_results, mut reported_rounds) = (BTreeMap::new(), BTreeMap::new());
     let (mut descriptions, mut outdated) = (Vec::new(), Vec::new());
     for pass in 1..=MAX_PASS_COUNT {
         if has_all_tasks {
@@ -66,9 +68,12 @@ async fn export_task(
                 {
                     continue;
                 }
+                // A pass replaces the report of the one before it, so it must not start from what that has committed.
+                let reported_round = reported_rounds.entry(task.id).or_insert(None);
+                *reported_round = reported_round.or_else(|| writer.find_last_audit_round(&task));
                 let export = async |path: &Path| {
                     let operator = operator.to_task(task.clone())?;
-                    Box::pin(export_task(&operator, path, false)).await
+                    Box::pin(export_task(&operator, path, false, *reported_round)).await
                 };
                 let mut failures = Vec::new();
                 let omissions = writer.add_task(&task, &mut failures, export).await;
@@ -123,8 +128,8 @@ async fn export_task(
     descriptions.extend(failures.concat());
     let listing = files.finish_rounds(&retained)?;
     let index = writer.commit_export(retained, listing, descriptions.clone())?;
-    if let Some(previous) = &writer.previous {
-        let last_round = previous.audit_rounds.last().copied().unwrap_or(0);
+    let own_round = writer.previous.as_ref().map(Index::get_last_audit_round);
+    if let Some(last_round) = reported_round.or(own_round) {
         let is_new = |round| round > last_round && omissions.iter().all(|it| it.0 != round);
         descriptions.extend(index.describe_missing_bundles(is_new).map(|rounds| format!(
             "{rounds} for good: the cluster has not retained them since the previous export. Export at least once per retained_rounds, or run `proofgate archive --follow`"

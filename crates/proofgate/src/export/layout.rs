@@ -90,11 +90,17 @@ impl RoundsWithFiles {
         }
     }
 
-    /// Describes one of these files that the export with `index` lacks, if there is one.
-    pub fn find_missing_file(&self, index: &Index) -> Option<String> {
+    pub fn get_last_audit_round(&self) -> u64 {
+        self.audits.last().map_or(0, |&(_, last)| last)
+    }
+
+    /// Describes one of these files that none of `indexes` lists, if there is one.
+    pub fn find_missing_file(&self, indexes: &[&Index]) -> Option<String> {
+        let models = BTreeSet::from_iter(indexes.iter().flat_map(|it| &it.model_rounds));
+        let audits = BTreeSet::from_iter(indexes.iter().flat_map(|it| &it.audit_rounds));
         for (kind, ranges, found) in [
-            ("model", &self.models, &index.model_rounds),
-            ("audit bundle", &self.audits, &index.audit_rounds),
+            ("model", &self.models, models),
+            ("audit bundle", &self.audits, audits),
         ] {
             let mut rounds = ranges.iter().flat_map(|&(first, last)| first..=last);
             if let Some(round) = rounds.find(|it| !found.contains(it)) {
@@ -159,6 +165,10 @@ impl Statement for Manifest {
 }
 
 impl Index {
+    pub fn get_last_audit_round(&self) -> u64 {
+        self.audit_rounds.last().copied().unwrap_or(0)
+    }
+
     /// Returns the digest of everything but the manifest and the omissions.
     pub fn compute_digest(&self) -> Digest {
         let mut bytes = encoding::encode(&(

@@ -144,7 +144,7 @@ pub(super) fn find_task_export(
     (Extent::read(&path)?.check_reaches(expected.unwrap_or_default()))
         .with_context(|| format!("{} is older than the rest of the export", path.display()))?;
     let files = index.task_files.get(&task.name);
-    if let Some(missing) = files.and_then(|it| it.find_missing_file(&task_index)) {
+    if let Some(missing) = files.and_then(|it| it.find_missing_file(&[&task_index])) {
         bail!("{} lacks {missing}", path.display());
     }
     Ok(path)

@@ -163,6 +163,23 @@ impl<'a> ExportWriter<'a> {
         }
     }
 
+    /// Returns the last round of which the further `task` had a bundle when the previous export was complete, if it was
+    /// exported. Its own index may be that of an interrupted export, which has reported nothing.
+    pub fn find_last_audit_round(&self, task: &NamedTask) -> Option<u64> {
+        let files = (self.previous.as_ref()).and_then(|it| it.task_files.get(&task.name));
+        files
+            .map(RoundsWithFiles::get_last_audit_round)
+            .or_else(|| {
+                let path = get_task_path(self.directory.0, task).ok()?;
+                Some(
+                    ExportDirectory(&path)
+                        .read_index()
+                        .ok()?
+                        .get_last_audit_round(),
+                )
+            })
+    }
+
     /// Lets `export` write the further `task` to its directory, and returns what that lacks, as `export` does. A failure
     /// stops no other task, and is added to `gaps`.
     pub async fn add_task(
@@ -174,18 +191,22 @@ impl<'a> ExportWriter<'a> {
         let name = task.name.escape_debug();
         let write_task = async {
             let path = get_task_path(self.directory.0, task)?;
+            // It still lists the files that were deleted to free space, which are no gap.
+            let earlier_index = ExportDirectory(&path).read_index().ok();
             let omissions = export(&path).await?;
             anyhow::Ok((
                 omissions,
                 Extent::read(&path)?,
                 ExportDirectory(&path).read_index()?,
+                earlier_index,
             ))
         };
         match write_task.await {
-            Ok((omissions, extent, index)) => {
+            Ok((omissions, extent, index, earlier_index)) => {
+                let indexes = Vec::from_iter(earlier_index.iter().chain([&index]));
                 let previous = (self.task_files)
                     .insert(task.name.clone(), RoundsWithFiles::from_index(&index));
-                if let Some(missing) = previous.and_then(|it| it.find_missing_file(&index)) {
+                if let Some(missing) = previous.and_then(|it| it.find_missing_file(&indexes)) {
                     gaps.push(format!("{missing}, in the task {name}"));
                 }
                 let previous = self.task_extents.insert(task.name.clone(), extent);

@@ -447,7 +447,9 @@ pub(super) async fn list_differences(
         .await?
         .0
         .operations;
-    // Each restore gives a task a new id.
+    // Each restore gives a task a new id, and so a new alias.
+    let [proposed, own] = [proposed, &own].map(resolve_aliases);
+    let (proposed, remaining) = (&proposed[..], &proposed[proposed.len() - remaining.len()..]);
     let list_absent = |steps: &[Operation], others: &[Operation], owner: &str| {
         let is_absent = |step: &&Operation| {
             let (task, operation) = step.split_task();
@@ -465,6 +467,18 @@ pub(super) async fn list_differences(
         differences.push("the order or the number of the steps".into());
     }
     Ok(differences)
+}
+
+/// Returns `steps` with the name of each of their tasks in place of its alias in a grant.
+fn resolve_aliases(steps: &[Operation]) -> Vec<Operation> {
+    let tasks = BTreeSet::from_iter(steps.iter().filter_map(|it| it.split_task().0));
+    let resolve = |step: &Operation| match step.clone() {
+        Operation::SetOperator(operator, grant) => {
+            Operation::SetOperator(operator, grant.resolve_aliases(tasks.iter().copied()))
+        }
+        step => step,
+    };
+    steps.iter().map(resolve).collect()
 }
 
 /// Returns whether a restore has ordered a part of `chain`, which is that of the task `id`.

@@ -350,6 +350,10 @@ async fn two_sites_restore_many_promotions_from_a_salvage_and_an_export() {
             .await)
             .unwrap();
     }
+    // Its grant names the task by an alias, which differs in each plan of a restore.
+    create_task(&cluster, "wire").await;
+    let reader = create_operator(&cluster, 9);
+    cluster.run_operator(&format_addition(&reader, "--role reader --tasks wire"));
     get_shell(&cluster).run_script(&format!(
         "proofgate operator export --output export; {UPDATE}; {}",
         format_audit("salvage --archive archive --output salvage")
@@ -461,6 +465,11 @@ async fn task_cannot_be_replaced_by_an_export_with_the_same_rounds_and_fewer_fil
         complete_round(&wire).await;
         cluster.run_operator("export --output export");
     }
+    shell.run_script(&format!(
+        "cp -r export pruned; rm pruned/tasks/wire/models/1.* pruned/tasks/wire/audits/1.audit
+        proofgate operator export --output pruned; {}",
+        format_audit("verify-export pruned")
+    ));
     shell.run_script(
         "test -e export/tasks/wire/audits/1.audit; rm -r export/tasks/wire
         proofgate operator export --task wire --output export/tasks/wire; test ! -e export/tasks/wire/audits/1.audit",
@@ -468,4 +477,23 @@ async fn task_cannot_be_replaced_by_an_export_with_the_same_rounds_and_fewer_fil
     let expected = "of round 1, with which it was exported";
     shell.expect_error(&format_audit("verify-export export"), expected);
     shell.expect_error("proofgate operator export --output export", expected);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_reports_the_lost_rounds_of_a_task_that_it_has_already_committed() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let (shell, wire) = (&cluster.operator_shell, create_task(&cluster, "wire").await);
+    shell.write_file("brief.toml", "retained_rounds = 1");
+    cluster.run_operator("configure brief.toml --task wire");
+    cluster.run_operator("export --output export");
+    cluster.run_operator("resume --rounds 3 --task wire");
+    for _ in 0..3 {
+        complete_round(&wire).await;
+    }
+    // The first leaves the directory as an earlier pass or an interrupted export does.
+    for arguments in ["export/tasks/wire --task wire", "export"] {
+        let command = format!("proofgate operator export --output {arguments}");
+        shell.expect_error(&command, "for good");
+    }
+    cluster.run_operator("export --output export");
 }
