@@ -416,3 +416,20 @@ async fn alarms_and_commands_name_their_task() {
     assert_contains(&text, "coordinator-1, task wire: auc");
     assert_contains(&text, "proofgate status --round 8 --task wire");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[ignore = "needs chromium on PATH"]
+async fn the_page_explains_an_unknown_task_and_an_impossible_bank() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let url = get_url(&cluster, parse_principal("coordinator-1"));
+    let mut browser = Browser::start().await;
+    browser.open_page(format!("{url}?task=cash")).await;
+    browser.wait_for_text("#health", &["unknown task"]).await;
+    browser
+        .wait_for_text("#problems a", &["default task"])
+        .await;
+    browser.open_page(format!("{url}#bank=9999999999")).await;
+    browser
+        .wait_for_text("#bank-outcomes", &["at most 4294967295"])
+        .await;
+}

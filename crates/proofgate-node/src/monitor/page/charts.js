@@ -77,7 +77,7 @@ function createTrend(trend, rounds, width) {
   const points = rounds.map((round) => ({ round, time: round.times.ended_unix_ms, value: trend.getValue(round) }))
     .filter((point) => Number.isFinite(point.value));
   const caption = createElement("figcaption", {}, createElement("span", {}, trend.name), createElement("b", {}, points.at(-1)?.round === rounds.at(-1) ? trend.format(points.at(-1).value) : "–"));
-  if (!points.length) return createElement("figure", {}, caption, createElement("p", { class: "empty" }, "No round has reported this."));
+  if (!points.length) return createElement("figure", {}, caption, createElement("p", { class: "empty" }, "No round has a value for this."));
   const values = points.map((point) => point.value);
   const { shapes, getY } = createValueAxis(trend.min ?? Math.min(...values), trend.max ?? Math.max(...values),
     { width, height: TREND_HEIGHT, tickCount: 3, format: trend.format });

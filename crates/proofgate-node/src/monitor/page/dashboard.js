@@ -2,7 +2,7 @@
 
 import { renderArrivals, renderTrends } from "./charts.js";
 import { renderBank, renderRefusals, renderRoundDetail } from "./details.js";
-import { formatCount, formatTime, getElement, hasEnded, setChildren, TASK_NAME } from "./elements.js";
+import { createElement, formatCount, formatTime, getElement, hasEnded, setChildren, TASK_NAME } from "./elements.js";
 import { renderAlarms, renderCurrentRound, renderHealth, renderNodes, renderPastRounds, renderTasks, renderWeights } from "./overview.js";
 
 const POLL_INTERVAL_MS = 500;
@@ -17,6 +17,7 @@ const HISTORY_RETRY_MS = 2000;
 /** Twice what a coordinator records. */
 const MAX_ROUND_COUNT = 10080;
 const PAGE_ROW_COUNT = 10;
+const MAX_BANK_ID = 2 ** 32 - 1;
 
 /** The ended rounds that this tab has seen. `latestNumber` is the newest one that a status has listed. */
 const createHistory = (clusterId) => ({ clusterId, rounds: new Map(), latestNumber: 0, fetchAt: 0, intervalMs: HISTORY_INTERVAL_MS, isFetching: false, fetchCount: 0 });
@@ -76,7 +77,7 @@ async function fetchView() {
   const number = round ?? (bank === null ? status.cluster.rounds[0]?.round : null);
   const [detail, outcomes] = await Promise.all([
     number ? fetchJson("round.json", { round: number }) : null,
-    bank !== null && fetchJson("bank.json", selection),
+    bank !== null && (bank > MAX_BANK_ID ? { error: `A bank's id is at most ${MAX_BANK_ID}.` } : fetchJson("bank.json", selection)),
   ]);
   return { status, selection, detail: detail?.value ?? null, outcomes };
 }
@@ -122,9 +123,11 @@ async function refreshPage() {
   }
   if (!view?.status.is_ready) Object.assign(roundHistory, { fetchAt: Math.min(roundHistory.fetchAt, performance.now() + HISTORY_RETRY_MS), intervalMs: HISTORY_RETRY_MS });
   if (view) return;
-  document.title = "unreachable · proofgate";
-  const problem = refusal ?? `This node does not answer.${answeredAt ? ` The page shows its state at ${formatTime(answeredAt)}.` : ""}`;
-  renderHealth({ level: "unreachable", problems: [problem] });
+  const level = refusal ? "unknown task" : "unreachable";
+  document.title = `${level} · proofgate`;
+  const problem = refusal ? createElement("span", {}, `This node does not run the task "${TASK_NAME}". `, createElement("a", { href: "?" }, "Show the default task"))
+    : `This node does not answer.${answeredAt ? ` The page shows its state at ${formatTime(answeredAt)}.` : ""}`;
+  renderHealth({ level, problems: [problem] });
 }
 
 async function pollNode() {

@@ -30,7 +30,7 @@ function listFacts(round) {
   const share = formatShare(round.accepted_count / round.bank_count);
   return [
     ["Opened", formatTime(times.opened_unix_ms)],
-    ["Deadline passed", formatTime(times.closed_unix_ms)],
+    ["Closed", formatTime(times.closed_unix_ms)],
     ["Ended", formatTime(times.ended_unix_ms)],
     ["Time to close", formatDuration(times.closing_ms)],
     ["Extended by", formatDuration(round.extension_ms || null)],

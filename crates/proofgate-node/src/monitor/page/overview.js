@@ -34,7 +34,9 @@ export function renderTasks(tasks, selectedName) {
   const createTaskLink = ({ name, phase, bank_count, ended_round }) =>
     createElement("a", { href: `?task=${name}`, "aria-current": String(name === selectedName) },
       createElement("b", {}, name), ` ${phase} · ${formatCount(bank_count)} banks · ${formatCount(ended_round)} rounds`);
+  const focusedUrl = getElement("tasks").querySelector(":focus")?.href;
   setChildren("tasks", ...tasks.map(createTaskLink));
+  [...getElement("tasks").children].find((link) => link.href === focusedUrl)?.focus({ preventScroll: true });
 }
 
 /** Shows one alarm of each recent kind and task, and folds all others into one line. */
