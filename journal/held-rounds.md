@@ -27,6 +27,21 @@ The report of the default task says whether the follower takes all tasks, which 
 A coordinator selects the held rounds whenever one ends, which is at least a round before it expires. It keeps the announcement and the hashes in a small file, and exempts the blobs and its own proofs from deletion. Ingest nodes hold nothing, since every coordinator
 has every retained proof. The files are read before anything is deleted at a start.
 
+## Copies between coordinators
+
+At first a coordinator held only what it had retained itself. New disks at all sites, one after another, thus lost every held round and the follower with them, although each step waited for the vote.
+
+A coordinator now asks its peers for their followers and their held rounds: at its start, at a follower's first report, and when rounds have passed it by, as in a snapshot. It keeps an announcement only if its own certificate
+names it, and derives the hashes itself. A loop copies the blobs and the proofs that it lacks, newest first. A new disk or a newcomer completes one pass before it asks for its vote (`held_rounds_survive_new_disks_and_a_replacement`).
+
+| Option | Verdict |
+|---|---|
+| Copy only the rounds | Once no disk knows the follower, the next rounds expire |
+| Believe a follower that two peers name | After two lost disks of four and one member down, one peer is left |
+| **Believe any peer, in the direction of holding more** | Chosen. The earliest progress counts, no follower is displaced, and the follower's own report overrides all. A lying peer can fill the half of the disk that an auditor's key can |
+
+It costs one call per peer and task at each start, and one read of the held data after it. The vote of a new disk waits for the whole backlog. As with retained rounds, it does not wait for data that no peer delivers.
+
 ## Limits
 
 Held rounds may take as much space as stays free, so half of what was free. That needs no setting, and yields as the disk fills with anything else. A threshold in percent of the disk would hold nothing on a large, mostly full shared disk.

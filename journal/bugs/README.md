@@ -63,6 +63,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [`proofgate answer` waited for ever without `--model`](answer-waits-without-its-model.md)
 - [Any coordinator could cancel the leader's folds](any-coordinator-cancels-folds.md)
 - [An applied `configure` was reported as refused](applied-order-reported-as-refused.md)
+- [`approve --export` refused a restore with a reader of one task](approve-refuses-a-limited-reader.md)
 - [`approve --export` refused a restore of the same state](approve-refuses-an-equal-restore.md)
 - [The alert on the archive resolved when the follower died](archive-alert-ends-with-the-follower.md)
 - [The archive could use neither a bucket with Object Lock nor the container image](archive-fails-with-object-lock-or-in-the-image.md)
@@ -134,10 +135,12 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [An eviction took a time that was cubic in the number of tasks](eviction-is-cubic-in-tasks.md)
 - [An eviction named a coordinator that its own site had replaced](eviction-names-a-replaced-coordinator.md)
 - [An eviction undid the revocations and the pause of release 0.1](eviction-undid-what-0-1-had-set.md)
+- [An eviction waited 20 s per task for a member with an empty disk](eviction-waits-for-an-empty-member.md)
 - [Excluded complex and 8-bit float tensors failed in Python](excluded-dtypes-refused.md)
 - [A model that expired during its download ended the bank's loop](expired-download-ends-loop.md)
 - [`client_certificate_expiring` named a bank that had renewed](expiry-alarm-outlasts-a-renewal.md)
 - [The export failed, or omitted proofs, after a setting had changed](export-failed-after-changed-settings.md)
+- [An export hid the lost rounds of a task, and reported pruned ones](export-hides-lost-rounds-of-a-task.md)
 - [An export from survivors lacked a revocation that the order records had](export-ignores-order-record.md)
 - [An export kept a replaced initial model, and failed its verification](export-keeps-replaced-initial-model.md)
 - [An export omitted a model that an operator had loaded](export-omitted-loaded-models.md)
@@ -244,6 +247,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Commands, alarms and changes were shown for the wrong task](output-names-the-wrong-task.md)
 - [`--output` replaced a symbolic link, and the mode of a file](output-replaces-a-link.md)
 - [A pipelined append that overtook its predecessor looked like a lost log](overtaking-append-is-a-lost-log.md)
+- [The page called a healthy node unreachable for an unknown task](page-calls-an-unknown-task-unreachable.md)
 - [Partial bodies held the memory for good while spills failed](partial-bodies-hold-the-memory.md)
 - [With cut links and a member down, no leader was elected](partial-links-elect-no-leader.md)
 - [`participant_floor` defaulted to 2, for good](participant-floor-defaults-to-two.md)

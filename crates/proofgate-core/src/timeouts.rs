@@ -356,6 +356,16 @@ pub fn compute_blob_store_timeout(length: u64) -> Duration {
     BASE_BLOB_STORE_TIMEOUT + Duration::from_secs_f64(length as f64 / MIN_TRANSFER_RATE)
 }
 
+/// The bytes per second that show the slowest supported link, of 1 Mbit/s, to be busy.
+pub const MIN_LINK_RATE: f64 = 62_500.0;
+
+/// Returns the longest time for the copies of a blob of `length` bytes, however they advance. They share one link.
+pub fn compute_slow_copy_timeout(length: u64) -> Duration {
+    const COPY_COUNT: f64 = 4.0;
+    compute_blob_store_timeout(length)
+        + Duration::from_secs_f64(COPY_COUNT * length as f64 / MIN_LINK_RATE)
+}
+
 /// Returns the most bodies of `body_length` bytes whose proofs a verifier gets at once.
 pub fn count_batch_submissions(body_length: usize) -> usize {
     const MAX_BODY_BYTES: usize = 64 << 20;

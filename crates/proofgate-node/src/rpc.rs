@@ -9,14 +9,14 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use proofgate_core::{
-    BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal, PublicKey, Refusal,
-    RoundId, Signed, SubmissionId, TaskId,
+    Announcement, BankSigned, BlobRef, Certificate, Committee, Endorsed, Header, Principal,
+    PublicKey, Refusal, RoundId, Signed, SubmissionId, TaskId,
     closing::{BankPoll, UploadProgress},
     decision::{ClaimChecks, ClaimRequest, MAX_STATEMENT_BYTES, Verdicts},
     folding::FoldReply,
     retention::{Retention, Retentions},
     signer::{Attestation, ReleaseKey, Seal, SuccessorVote},
-    state::{Command, Exclusions, Restart, RestartOrder, Subject},
+    state::{Command, Exclusions, FollowerSummary, Restart, RestartOrder, Subject},
 };
 use proofgate_proof::{MaskClaim, Projection};
 use proofgate_proto::{MIB, SMALL_MESSAGE_BYTES, define_rpcs, status::Alarm};
@@ -68,6 +68,7 @@ define_rpcs! {
     GetRestartOrder -> Option<Signed<RestartOrder>>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
     GetRestart -> Option<Restart>, [Coordinator], SMALL_MESSAGE_BYTES, proofgate_proto::operator::MAX_STATE_BYTES;
     SyncHistory -> Vec<RecordUpdate>, [Coordinator], MIB, 64 * MIB;
+    ListHeldRounds -> HeldRoundList, [Coordinator], MIB, 256 * MIB;
     Join -> (), [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
 
     GetWriteClaim -> Option<WriteClaim>, [Coordinator], SMALL_MESSAGE_BYTES, SMALL_MESSAGE_BYTES;
@@ -389,6 +390,22 @@ pub struct VoteForSuccessor {
 /// Asks a member of the proposed committee for its attestation, once it has applied the log up to this index.
 #[derive(Clone, Copy, Debug)]
 pub struct AttestSuccessor(pub u64);
+
+/// Asks a coordinator what it keeps of the task for the followers of archives.
+#[derive(Clone, Debug)]
+pub struct ListHeldRounds {
+    /// The rounds that the caller holds.
+    pub known_rounds: Vec<u64>,
+}
+
+/// The answer to [`ListHeldRounds`].
+#[derive(Clone, Debug)]
+pub struct HeldRoundList {
+    /// The active followers.
+    pub followers: Vec<FollowerSummary>,
+    /// Those of the held rounds that are not `known_rounds`.
+    pub announcements: Vec<Arc<Endorsed<Announcement>>>,
+}
 
 /// Has a coordinator write its order record again, which shows that it can record a further order.
 #[derive(Clone, Copy, Debug)]

@@ -1,12 +1,19 @@
 //! Signs an order, and sends it until it has taken effect once, or is refused.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use proofgate_core::{
     Digest, ModelState, NamedTask, Signed, format_task_option,
     state::{Approvals, Operation, Order},
+    timeouts::compute_slow_copy_timeout,
 };
 use proofgate_model::{Model, OptimizerState};
 use proofgate_proto::operator::{FindOrder, GetChainHead, LoadModel, Operate, OrderOutcome};
@@ -120,7 +127,7 @@ impl Operator {
             };
             let order = attempts.signed.last().expect("an order was rejected");
             let blobs = find_files(state)?;
-            match self.upload_model(&target, order, &blobs, store_time).await {
+            match self.upload_model(&target, order, &blobs).await {
                 // The next attempt confirms the outcome, or signs the order for a later head.
                 Ok(OrderOutcome::Applied | OrderOutcome::Superseded) => {}
                 Ok(OrderOutcome::Refused(cause)) => {
@@ -139,25 +146,29 @@ impl Operator {
         target: &Endpoint,
         order: &Arc<Signed<Order>>,
         blobs: &ModelFiles,
-        store_time: Duration,
     ) -> Result<OrderOutcome, Status> {
         let (client, timeout) = (self.0.get_client(), self.0.0.timeouts.request);
         let length: u64 = blobs.iter().map(|blob| blob.len() as u64).sum();
+        let has_response = AtomicBool::new(false);
         let wait_for_stall = async {
             let initial_bytes = client.get_byte_counts().0;
-            let (mut sent_bytes, mut advanced_at) = (0, Instant::now());
+            let (mut sent_bytes, mut sent_at, mut advanced_at) =
+                (0, Instant::now(), Instant::now());
             loop {
                 sleep(PROGRESS_CHECK_INTERVAL).await;
                 let byte_count = client.get_byte_counts().0 - initial_bytes;
                 if byte_count >= sent_bytes + MIN_PROGRESS_BYTES {
-                    (sent_bytes, advanced_at) = (byte_count, Instant::now());
+                    (sent_bytes, sent_at, advanced_at) =
+                        (byte_count, Instant::now(), Instant::now());
                 }
-                // The socket's buffer still holds the last bytes, and the coordinator then stores the model.
-                let allowance = match byte_count >= length {
-                    true => Schedule::BULK.attempt_timeout + store_time,
-                    false => Duration::ZERO,
-                };
-                if advanced_at.elapsed() >= timeout.saturating_add(allowance) {
+                // The coordinator responds while it stores the model, but nothing shows that to be true.
+                if has_response.swap(false, Relaxed)
+                    && byte_count >= length
+                    && sent_at.elapsed() < compute_slow_copy_timeout(length)
+                {
+                    advanced_at = Instant::now();
+                }
+                if advanced_at.elapsed() >= timeout {
                     return Status::deadline_exceeded(format!(
                         "the upload of {length} bytes to {target} has stalled after {byte_count}"
                     ));
@@ -165,7 +176,14 @@ impl Operator {
             }
         };
         let chunks = stream::iter(blobs.clone()).flat_map(split_into_chunks);
-        let upload = client.upload(target, LoadModel(order.clone()), chunks, UPLOAD_TIMEOUT);
+        let observe = |_: &_| has_response.store(true, Relaxed);
+        let upload = client.exchange(
+            target,
+            LoadModel(order.clone()),
+            chunks,
+            UPLOAD_TIMEOUT,
+            observe,
+        );
         tokio::select! {
             result = Box::pin(upload) => result,
             status = wait_for_stall => Err(status),

@@ -1,9 +1,16 @@
 //! Decides which rounds a coordinator keeps beyond `retained_rounds`, because the follower of an archive has yet to copy them.
 //!
-//! None of this is replicated. Each coordinator decides by the reports that it has received, and by its own disk.
+//! None of this is replicated. Each coordinator decides by the reports that it has received, and by its own disk. One that
+//! has missed reports or rounds takes them from the others.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, retained::list_result_blobs};
@@ -27,12 +34,40 @@ pub struct ArchiveProgress {
     pub follows_all_tasks: bool,
 }
 
+impl ArchiveProgress {
+    /// Returns the last round up to which the follower needs nothing.
+    fn get_complete_round(&self) -> u64 {
+        let before_ranges = self.pending_ranges.keys().map(|it| it.saturating_sub(1));
+        before_ranges.fold(self.archived_round, u64::min)
+    }
+}
+
+/// What one coordinator tells another about a follower of one task.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FollowerSummary {
+    /// Its key.
+    pub operator: Principal,
+    /// Distinguishes the archives that one key writes.
+    pub archive: Digest,
+    /// It needs no round up to this one.
+    pub complete_round: u64,
+    /// As in [`ArchiveProgress`].
+    pub follows_all_tasks: bool,
+    /// The time of its latest report, in seconds since 1970.
+    pub unix_time_s: u64,
+}
+
 /// The latest report of each follower with its time in seconds since 1970, by key and archive.
 type Reports = BTreeMap<(Principal, Digest), (ArchiveProgress, u64)>;
 
 /// The reports of the followers, by task.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Followers(BTreeMap<TaskId, Reports>);
+pub struct Followers {
+    reports: BTreeMap<TaskId, Reports>,
+    /// The followers that have reported to this process. No peer knows better.
+    #[serde(skip)]
+    current: BTreeSet<(TaskId, (Principal, Digest))>,
+}
 
 impl Followers {
     /// Records a report of `operator` on `archive`. Returns whether it is the first.
@@ -43,34 +78,95 @@ impl Followers {
         progress: ArchiveProgress,
         unix_time_s: u64,
     ) -> bool {
-        let reports = self.0.entry(task).or_default();
+        let reports = self.reports.entry(task).or_default();
+        self.current.insert((task, (operator, archive)));
         let previous = reports.insert((operator, archive), (progress, unix_time_s));
         let own = || reports.iter().filter(|(key, _)| key.0 == operator);
         if let Some((&oldest, _)) = own().min_by_key(|(_, (_, time))| *time)
             && own().count() > MAX_ARCHIVE_COUNT
         {
             reports.remove(&oldest);
+            self.current.remove(&(task, oldest));
         }
         previous.is_none()
     }
 
-    /// Lists the progress of each follower of the task of `state`. One that has yet to find the task needs all of it.
+    /// Adds what the peers' `answers` say about the task of `state`. A lying peer can only make this coordinator hold more:
+    /// the earliest progress counts, no follower is displaced, and those that more peers name come first.
+    pub fn merge_summaries(
+        &mut self,
+        state: &ClusterState,
+        answers: &[Vec<FollowerSummary>],
+        unix_time_s: u64,
+    ) {
+        let get_key = |it: &&FollowerSummary| (it.operator, it.archive);
+        let summaries = answers.iter().flat_map(|it| it.iter().unique_by(get_key));
+        let groups = (summaries.filter(|it| is_authorized(state, it.operator)))
+            .into_group_map_by(get_key)
+            .into_iter()
+            .sorted_by_key(|(key, group)| (Reverse(group.len()), *key));
+        let task = state.get_task();
+        let reports = self.reports.entry(task).or_default();
+        for (key, group) in groups.filter(|&(key, _)| !self.current.contains(&(task, key))) {
+            let archive_count = reports.keys().filter(|it| it.0 == key.0).count();
+            if archive_count >= MAX_ARCHIVE_COUNT && !reports.contains_key(&key) {
+                continue;
+            }
+            let complete = ArchiveProgress {
+                archived_round: u64::MAX,
+                ..ArchiveProgress::default()
+            };
+            let (progress, time) = reports.entry(key).or_insert((complete, 0));
+            for summary in group {
+                progress.archived_round = progress.archived_round.min(summary.complete_round);
+                progress.follows_all_tasks |= summary.follows_all_tasks;
+                *time = summary.unix_time_s.min(unix_time_s).max(*time);
+            }
+        }
+    }
+
+    /// Lists the followers of the task of `state` for a peer.
+    pub fn list_summaries(&self, state: &ClusterState, unix_time_s: u64) -> Vec<FollowerSummary> {
+        let reports = self.select_reports(state, unix_time_s).into_iter();
+        Vec::from_iter(
+            reports.map(
+                |((operator, archive), (progress, unix_time_s))| FollowerSummary {
+                    operator,
+                    archive,
+                    complete_round: progress.get_complete_round(),
+                    follows_all_tasks: progress.follows_all_tasks,
+                    unix_time_s,
+                },
+            ),
+        )
+    }
+
+    /// Lists the progress of each follower of the task of `state`.
     pub fn list_progress(&self, state: &ClusterState, unix_time_s: u64) -> Vec<ArchiveProgress> {
-        let list_reports = |task| self.0.get(&task).into_iter().flatten();
+        let reports = self.select_reports(state, unix_time_s).into_values();
+        reports.map(|(progress, _)| progress).collect()
+    }
+
+    /// Returns the reports of the active followers of the task of `state`. One that has yet to find the task needs all of it.
+    fn select_reports(&self, state: &ClusterState, unix_time_s: u64) -> Reports {
+        let list_reports = |task| self.reports.get(&task).into_iter().flatten();
         let default_task = TaskId(state.committees.get_cluster_id().0);
         let expected = list_reports(default_task)
             .filter(|(_, (progress, _))| progress.follows_all_tasks)
             .map(|(&key, &(_, time))| (key, (ArchiveProgress::default(), time)));
         let own = list_reports(state.get_task()).map(|(&key, report)| (key, report.clone()));
-        let is_active = |operator, time: u64| {
-            let grant = (state.get_authority()).check_role(operator, OperatorRole::Auditor);
-            grant.is_ok_and(|it| it.covers_task(state.get_task_name()))
+        let mut reports = Reports::from_iter(expected.chain(own));
+        reports.retain(|&(operator, _), &mut (_, time)| {
+            is_authorized(state, operator)
                 && unix_time_s.saturating_sub(time) < FOLLOWER_TIMEOUT.as_secs()
-        };
-        (BTreeMap::from_iter(expected.chain(own)).into_iter())
-            .filter_map(|((operator, _), (it, time))| is_active(operator, time).then_some(it))
-            .collect()
+        });
+        reports
     }
+}
+
+fn is_authorized(state: &ClusterState, operator: Principal) -> bool {
+    let grant = (state.get_authority()).check_role(operator, OperatorRole::Auditor);
+    grant.is_ok_and(|it| it.covers_task(state.get_task_name()))
 }
 
 /// What a coordinator keeps of an ended round for a follower.
@@ -121,6 +217,14 @@ impl ClusterState {
             }
         }
         selected
+    }
+
+    /// Returns the rounds of those of a peer's `announcements` that a certificate names, and that a majority has signed.
+    pub fn verify_held_rounds(&self, announcements: &[Arc<Endorsed<Announcement>>]) -> HeldRounds {
+        (announcements.iter().take(MAX_HELD_ROUND_COUNT))
+            .filter(|signed| self.is_certified_announcement(signed))
+            .filter_map(|signed| Some((signed.statement.round, self.hold_round(signed)?.into())))
+            .collect()
     }
 
     fn hold_round(&self, signed: &Arc<Endorsed<Announcement>>) -> Option<HeldRound> {

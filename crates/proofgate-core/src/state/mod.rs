@@ -93,7 +93,9 @@ pub use clock::{ExtensionCause, RoundClock, Tick};
 pub use cluster_state::ClusterState;
 pub use command::{Command, ExpiredBodies, Fold, Readiness, RoundCommand};
 pub use excerpt::{MissingCertificate, RECENT_CERTIFICATE_COUNT, find_certificate, select_excerpt};
-pub use held_rounds::{ArchiveProgress, Followers, HeldRound, HeldRounds, limit_held_rounds};
+pub use held_rounds::{
+    ArchiveProgress, FollowerSummary, Followers, HeldRound, HeldRounds, limit_held_rounds,
+};
 pub use ledger::{Attempt, AttemptStatus, BankRecord, Batch, Ledger};
 pub use matches::MatchedClaims;
 use operate::OrderRules;

@@ -12,13 +12,14 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use proofgate_core::{
-    Announcement, BlobRef, Digest, Principal, Signed, state::Order,
-    timeouts::compute_blob_store_timeout,
+    Announcement, BlobRef, Digest, Principal, Role, Signed,
+    state::Order,
+    timeouts::{MIN_LINK_RATE, compute_blob_store_timeout, compute_slow_copy_timeout},
 };
 use proofgate_dataplane::blob::{BlobCache, BlobDownload, ChunkedBlob, StreamLoad};
 use proofgate_model::StepResult;
 use proofgate_proto::{MAX_BLOB_BYTES, blob::ReadBlob};
-use proofgate_transport::{DownloadChunks, Endpoint, Peer, Status, call_hedged};
+use proofgate_transport::{DownloadChunks, Endpoint, Peer, PeerGroup, Status, call_hedged};
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep, timeout},
@@ -117,6 +118,7 @@ impl BlobStore {
             let stored = self
                 .get_blob_from(blob, self.list_sources(peer.principal))
                 .await?;
+            self.pin_blob(blob);
             self.write_blob(blob, stored.as_bytes().clone()).await
         });
         copy.await.map_err(to_retry)?
@@ -205,7 +207,7 @@ impl BlobStore {
         Ok(stored.as_bytes().clone())
     }
 
-    fn list_holders(&self) -> Vec<Endpoint> {
+    pub fn list_holders(&self) -> Vec<Endpoint> {
         // A coordinator that is being replaced may be the last holder of the latest model.
         let mut sources = self.list_peers();
         let state = self.applied.read();
@@ -221,8 +223,14 @@ impl BlobStore {
         (self.leader_connection.get_state().view).sort_live_first(&mut sources);
         let download = async {
             let download = self.start_download(blob, &sources).await?;
-            download.fetch_chunks(&sources, None).await?;
-            Ok(download.into_blob())
+            loop {
+                let remaining_count = download.count_remaining_chunks();
+                match download.fetch_chunks(&sources, None).await {
+                    Ok(()) => return Ok(download.into_blob()),
+                    Err(_) if download.count_remaining_chunks() < remaining_count => {}
+                    Err(status) => return Err(status),
+                }
+            }
         };
         (download.await).map_err(|status: Status| to_retry(status.message()))
     }
@@ -329,14 +337,11 @@ impl BlobStore {
     pub async fn replicate_blob(&self, bytes: Bytes) -> Result<BlobRef, Status> {
         let (blob, peers) = (self.cache_blob(bytes.clone()).await, self.list_peers());
         self.pin_blob(blob);
-        let remote = peers.iter().map(|peer| {
+        let max_duration = compute_slow_copy_timeout(blob.length);
+        let remote = (peers.iter()).map(|peer| {
             self.node
                 .client
-                .call(
-                    peer,
-                    StoreBlob(blob),
-                    compute_blob_store_timeout(blob.length),
-                )
+                .call(peer, StoreBlob(blob), max_duration)
                 .boxed()
         });
         let attempts: Vec<_> = [self.write_blob(blob, bytes).boxed()]
@@ -344,10 +349,34 @@ impl BlobStore {
             .chain(remote)
             .collect();
         let majority = attempts.len() / 2 + 1;
-        call_hedged(attempts, majority, Duration::ZERO)
-            .await
-            .map_err(relay_status)?;
-        Ok(blob)
+        tokio::select! {
+            biased;
+            result = call_hedged(attempts, majority, Duration::ZERO) => result.map(|_| blob).map_err(relay_status),
+            () = self.wait_for_stalled_copies(blob) => Err(to_retry(format!("the copies of blob {} have stalled", blob.hash))),
+        }
+    }
+
+    /// Returns after the first timeout of a copy in which this coordinator has sent its peers too little to keep the
+    /// slowest link busy. Until then it keeps `blob` pinned.
+    async fn wait_for_stalled_copies(&self, blob: BlobRef) {
+        let count_sent_bytes = || {
+            let traffic = self.node.identity.get_peers().list_traffic().into_iter();
+            let to_peers = traffic.filter(
+                |it| matches!(it.0, PeerGroup::Node(node) if node.role == Role::Coordinator),
+            );
+            to_peers.map(|(_, (sent_bytes, _))| sent_bytes).sum::<u64>()
+        };
+        let interval = compute_blob_store_timeout(blob.length);
+        loop {
+            let initial_bytes = count_sent_bytes();
+            sleep(interval).await;
+            if ((count_sent_bytes() - initial_bytes) as f64)
+                < MIN_LINK_RATE * interval.as_secs_f64()
+            {
+                return;
+            }
+            self.pin_blob(blob);
+        }
     }
 
     pub async fn cache_blob(&self, bytes: Bytes) -> BlobRef {
@@ -433,19 +462,29 @@ impl BlobStore {
                 }
                 verify_bytes = verify_bytes.saturating_sub(blob.length);
             }
-            if self.verify_blob_once(blob).await {
-                continue;
-            }
-            // Earlier models do not enter the cache, so only one is in memory at a time.
-            let stored = match self.cache.get(blob) {
-                Some(cached) => Some(cached),
-                None => self.download_retained_blob(blob, &mut failed_sources).await,
-            };
-            if let Some(stored) = stored {
-                self.write_blob(blob, stored.as_bytes().clone()).await?;
-            }
+            self.restore_blob(blob, &mut failed_sources).await?;
         }
         Ok(())
+    }
+
+    /// Copies `blob`, which is not the current model, unless it is here. Returns whether it is here then.
+    pub async fn restore_blob(
+        &self,
+        blob: BlobRef,
+        failed_sources: &mut BTreeSet<Principal>,
+    ) -> Result<bool, Status> {
+        if self.verify_blob_once(blob).await {
+            return Ok(true);
+        }
+        // Earlier models do not enter the cache, so only one is in memory at a time.
+        let stored = match self.cache.get(blob) {
+            Some(cached) => Some(cached),
+            None => self.download_retained_blob(blob, failed_sources).await,
+        };
+        let Some(stored) = stored else {
+            return Ok(false);
+        };
+        (self.write_blob(blob, stored.as_bytes().clone()).await).map(|()| true)
     }
 
     /// Skips the `failed_sources` of earlier calls while the leader does not hear from them either. A silent member

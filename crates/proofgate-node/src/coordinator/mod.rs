@@ -22,6 +22,7 @@ mod fold_files;
 mod fold_index;
 mod folds;
 mod header_queue;
+mod held_copies;
 mod intake;
 mod keys;
 mod leader;

@@ -1,6 +1,6 @@
 //! Stores the model that an order names on a majority, and then logs the order.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use proofgate_core::{BlobRef, ModelState, state::Operation};
@@ -10,7 +10,7 @@ use proofgate_proto::{
     operator::{LoadModel, OrderOutcome},
 };
 use proofgate_transport::{ChunkReader, Peer, Status};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::{
     blobs::compute_order_timeout,
@@ -21,9 +21,27 @@ use crate::{
     node::{run_blocking, to_retry},
 };
 
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Sends interim responses until the order has an outcome. Their value means nothing, and every release can decode it.
 pub(super) async fn load_model(
     api: Arc<OperatorApi>,
     _: Peer,
+    request: LoadModel,
+    chunks: ChunkReader,
+) -> Result<OrderOutcome, Status> {
+    let interim = chunks.get_interim_sender::<LoadModel>();
+    let mut store = std::pin::pin!(store_model(api, request, chunks));
+    loop {
+        tokio::select! {
+            outcome = &mut store => return outcome,
+            () = sleep(PROGRESS_INTERVAL) => interim.send_response(&OrderOutcome::Superseded),
+        }
+    }
+}
+
+async fn store_model(
+    api: Arc<OperatorApi>,
     LoadModel(order): LoadModel,
     mut chunks: ChunkReader,
 ) -> Result<OrderOutcome, Status> {
@@ -108,17 +126,20 @@ pub(super) async fn load_model(
             "expected an order to {operation}"
         )));
     }
-    let start = Instant::now();
-    tokio::try_join!(
-        api.blobs.replicate_blob(model_bytes),
-        api.blobs.replicate_blob(state_bytes)
-    )?;
-    failpoint::wait_while_armed("model_order").await;
-    api.replica.catch_up().await?;
-    if start.elapsed() > compute_order_timeout() {
-        return Err(to_retry("the copies of the model may have expired"));
+    // After slow copies, the earliest may have expired. The second pass pins them again.
+    for _ in 0..2 {
+        let start = Instant::now();
+        tokio::try_join!(
+            api.blobs.replicate_blob(model_bytes.clone()),
+            api.blobs.replicate_blob(state_bytes.clone())
+        )?;
+        failpoint::wait_while_armed("model_order").await;
+        api.replica.catch_up().await?;
+        if start.elapsed() <= compute_order_timeout() {
+            return log_order(&api, order).await;
+        }
     }
-    log_order(&api, order).await
+    Err(to_retry("the copies of the model may have expired"))
 }
 
 /// Reads the chunks of `blob` that follow `start`, without checking their hash.

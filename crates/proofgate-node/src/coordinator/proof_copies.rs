@@ -140,7 +140,7 @@ impl ProofCopier {
     }
 
     /// Returns whether every accepted proof of the round of `announcement` is here.
-    async fn copy_round(
+    pub async fn copy_round(
         &self,
         announcement: &Announcement,
         failed_sources: &Mutex<BTreeSet<Principal>>,

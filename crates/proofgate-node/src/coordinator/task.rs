@@ -27,6 +27,7 @@ use super::{
     fold_files::FoldFiles,
     folds::FoldRunner,
     header_queue::HeaderQueue,
+    held_copies::HeldRoundCopier,
     intake::Intake,
     keys::SubsetKeyGenerator,
     leader::LocalCoordinator,
@@ -74,14 +75,16 @@ pub(super) struct RunningTask {
     intake: Arc<Intake>,
     operator_api: Arc<OperatorApi>,
     proofs: Arc<ProofCopier>,
+    held_rounds: Arc<HeldRoundCopier>,
 }
 
 impl RunningTask {
-    /// Records the orders, and copies the models and the proofs that this disk lacks.
+    /// Records the orders, and copies the models, the proofs and the held rounds that this disk lacks.
     pub async fn restore_data(&self) -> Result<(), Status> {
         self.coordinator.signer.record_orders().await?;
         self.operator_api.blobs.restore_blobs(u64::MAX).await?;
-        self.proofs.restore_proofs().await
+        self.proofs.restore_proofs().await?;
+        self.held_rounds.restore_rounds().await
     }
 
     /// Adds the RPCs that the components of the default task serve for all tasks.
@@ -203,6 +206,8 @@ impl SharedComponents {
             blobs: blobs.clone(),
             signer: signer.clone(),
         });
+        let holds = ArchiveHolds::new(node, applied);
+        let proofs = ProofCopier::new(node, applied, leader_connection, blobs, &store);
         let task = Arc::new(RunningTask {
             applied: applied.clone(),
             coordinator: Arc::new(LocalCoordinator {
@@ -240,7 +245,16 @@ impl SharedComponents {
                 blobs: blobs.clone(),
                 status,
             }),
-            proofs: ProofCopier::new(node, applied, leader_connection, blobs, &store),
+            held_rounds: Arc::new(HeldRoundCopier {
+                node: node.clone(),
+                replica: replica.clone(),
+                holds: holds.clone(),
+                blobs: blobs.clone(),
+                proofs: proofs.clone(),
+                progress: Default::default(),
+                has_copied: false.into(),
+            }),
+            proofs,
         });
         let key_generator = Arc::new(SubsetKeyGenerator {
             node: node.clone(),
@@ -248,8 +262,8 @@ impl SharedComponents {
             applied: applied.clone(),
             signer: signer.clone(),
         });
-        let holds = ArchiveHolds::new(node, applied);
         tasks.spawn(holds.clone().hold_rounds());
+        tasks.spawn(task.held_rounds.clone().maintain_rounds());
         tasks.spawn(key_generator.offer_subset_keys());
         tasks.spawn(task.proofs.clone().maintain_proofs());
         tasks.spawn(replica.clone().watch_round_time(leader_connection.clone()));
@@ -273,6 +287,7 @@ impl SharedComponents {
                 },
             )
             .route(&holds, ArchiveHolds::handle_report)
+            .route(&holds, ArchiveHolds::handle_list)
             .route(&history, History::handle_sync);
         let router = add_client_routes(router, &finalizer.components, &task);
         let router = signer.add_routes(start_finalizer(router, finalizer, tasks));

@@ -8,11 +8,12 @@ use proofgate_sim::cluster::PortReservation;
 
 use crate::{
     archive::{Follower, UPDATE},
+    membership::replace_coordinator,
     support::{
         DIMENSION, TIMEOUT, assert_contains,
         cluster::{TestCluster, create_settings},
         command::Shell,
-        wait_until, write_model,
+        wait_until, wait_until_ready, write_model,
     },
     task_faults::{complete_round, create_task},
 };
@@ -258,5 +259,33 @@ async fn follower_releases_no_round_of_another_archive_with_the_same_path() {
     assert_contains(
         &shell.run_script(VERIFY),
         "the models of 4 published rounds",
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn held_rounds_survive_new_disks_and_a_replacement() {
+    let cluster = TestCluster::create(0, 0, create_settings());
+    let (cluster, shell, wire) = start_with_stopped_follower(cluster).await;
+    for _ in 0..4 {
+        complete_round(&wire).await;
+    }
+    cluster.run_operator("pause --task wire");
+    complete_round(&wire).await;
+    let founders = cluster.list_nodes(Role::Coordinator);
+    for &node in &founders[1..] {
+        cluster.wipe_node(node).unwrap();
+        cluster.start_node(node).unwrap();
+        wait_until_ready(cluster.get_monitor_address(node)).await;
+    }
+    replace_coordinator(&cluster, founders[0]).await;
+    // No disk that is left has had a report of the follower.
+    cluster.run_operator("resume --task wire");
+    for _ in 0..3 {
+        complete_round(&wire).await;
+    }
+    shell.run_script(UPDATE);
+    assert_contains(
+        &shell.run_script(VERIFY),
+        "the models of 8 published rounds",
     );
 }

@@ -7,7 +7,12 @@ use proofgate_core::{BankId, RoundSettings};
 use proofgate_model::{Model, OptimizerState};
 use proofgate_sim::{network::AccessLink, workload::LinkShare};
 
-use crate::support::cluster::{TestCluster, create_settings};
+use crate::support::{
+    cluster::{TestCluster, create_settings},
+    wait_until,
+};
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns an operator behind a link of `mbit_s`, and that link.
 fn open_slow_operator(cluster: &TestCluster, mbit_s: f64) -> (Operator, AccessLink) {
@@ -19,7 +24,7 @@ fn open_slow_operator(cluster: &TestCluster, mbit_s: f64) -> (Operator, AccessLi
     let path = cluster.get_directory().get_operator_config_path();
     let mut config = OperatorConfig::load(&path).unwrap();
     config.proxy = Some(link.get_address().into());
-    config.timeouts.request = Duration::from_secs(10);
+    config.timeouts.request = REQUEST_TIMEOUT;
     (Operator::open(&config).unwrap(), link)
 }
 
@@ -80,4 +85,29 @@ async fn proofs_may_take_longer_than_the_request_timeout() {
     );
     assert_eq!(Some(fetch.await.unwrap()), data.proofs);
     assert!(count_received_bytes(&operator) < 2 * proof_bytes);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn copies_of_a_model_may_take_longer_than_the_request_timeout() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let failpoint = cluster.get_directory().get_path().join("model_order");
+    std::fs::write(&failpoint, "fail").unwrap();
+    let (operator, _link) = open_slow_operator(&cluster, 100.0);
+    let (model, state) = (
+        Model::from_flat(&vec![1.0; 100_000]).unwrap(),
+        OptimizerState::default(),
+    );
+    let release_order = async {
+        wait_until("the copies", async || {
+            failpoint.with_extension("fired").exists()
+        })
+        .await;
+        // Longer than an upload and its repetition without chunks wait for a silent coordinator.
+        tokio::time::sleep(9 * REQUEST_TIMEOUT).await;
+        std::fs::remove_file(&failpoint).unwrap();
+    };
+    let (loaded, ()) = tokio::join!(operator.load_model(&model, &state), release_order);
+    loaded.unwrap();
+    let sent_bytes = operator.get_session().get_client().get_byte_counts().0;
+    assert!(sent_bytes < 2 * model.as_bytes().len() as u64);
 }

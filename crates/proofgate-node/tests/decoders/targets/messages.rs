@@ -38,7 +38,7 @@ pub const RPCS: &[(&str, [Transcoder; 2])] = list_rpcs! {
     operator::GetRetained, operator::ReportArchived, operator::ReadState, operator::ReadTranscript, operator::LimitSeals, operator::SignReceipts,
     operator::SignAnnouncement, operator::Freeze, operator::Resolve, operator::InstallRestart, rpc::SignLogged,
     rpc::RewriteOrderRecord,
-    rpc::GetWitnessedHead,
+    rpc::GetWitnessedHead, rpc::ListHeldRounds,
     rpc::AttestSuccessor, rpc::VoteForSuccessor, rpc::AwaitSealSignature, rpc::AwaitCertificateSignature, rpc::HasSignedModel,
     operator::ListRevokedCoordinators, operator::GetRoundDetail, operator::ListBankOutcomes, rpc::SyncHistory
 };
