@@ -335,6 +335,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Round trip minimum outlives its path](round-trip-minimum-outlives-its-path.md)
 - [A Flower client's skipped float16 array was published, negated](rounding-correction-changes-a-withheld-tensor.md)
 - [`proofgate answer` counted a row of totals as a record](row-of-totals-is-counted.md)
+- [A salvage hid the damage of an order record, and dropped a revocation](salvage-hides-a-damaged-order-record.md)
 - [A salvage from a cut log lacked orders, and an unsigned export hid its omissions](salvage-hides-lost-orders.md)
 - [The same weights with another metric were "another update"](same-weights-other-metrics.md)
 - [`Model.save` changed a module that was loaded from its file](save-rewrites-a-mapped-file.md)
@@ -388,6 +389,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Stuck node holds upload](stuck-node-holds-upload.md)
 - [A signature on a successor outlived an eviction](successor-outlives-an-eviction.md)
 - [`operator evict` printed "done" although another eviction had superseded it](superseded-eviction-reports-done.md)
+- [Survivors had rounds that reached no archive, and an archive had rounds that it did not give out](survivors-withhold-rounds-from-an-archive.md)
 - [The members of an eviction that cannot complete gave out no model](suspended-survivors-gave-out-nothing.md)
 - [A suspension counted as proving time](suspension-counts-as-proving-time.md)
 - [A suspended bank blamed a healthy coordinator](suspension-ends-loop.md)

@@ -133,6 +133,14 @@ impl SalvageOptions {
                 directory.display()
             ));
         }
+        if let Some(path) = (stored.find_damaged_record())
+            .filter(|_| consortium.task.is_none() || self.task.is_some())
+        {
+            gaps.push(format!(
+                "any order in the damaged part of {}: no intact order-record has as many",
+                path.display()
+            ));
+        }
         let mut lasting =
             writer.list_lasting_gaps(salvage.state.certificates.len(), chain.get_orders());
         lasting.retain(|gap| !gaps.contains(gap));

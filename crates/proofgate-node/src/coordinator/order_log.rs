@@ -195,24 +195,20 @@ fn decode_contents(bytes: &[u8]) -> Result<Option<Contents>, DecodeError> {
     Ok(Some(Contents::new(record.into(), entries, obsolete_bytes)))
 }
 
-/// Returns the orders that can be decoded from the `bytes` of a file of any version, whatever its checksums say.
-pub(super) fn salvage_orders(bytes: &[u8]) -> anyhow::Result<Vec<Arc<Signed<Order>>>> {
-    if let Some(payload @ [1, ..]) = bytes.get(size_of::<Digest>()..) {
-        return Ok(super::order_file_v1::decode_record(payload)?.orders);
+/// Returns the orders of `cluster_id` that can be decoded from the `bytes` of a file of any version, and whether that is intact.
+pub(super) fn salvage_orders(bytes: &[u8], cluster_id: Digest) -> (Vec<Arc<Signed<Order>>>, bool) {
+    if let Ok(Some(contents)) = decode_contents(bytes) {
+        return (contents.record.get_orders().to_vec(), true);
     }
-    let (mut orders, mut unread) = (Vec::new(), bytes.get(HEADER_BYTES..).unwrap_or_default());
-    loop {
-        match postcard::take_from_bytes::<Entry>(unread) {
-            Ok(((added, ..), rest)) => {
-                orders.extend(added);
-                unread = rest;
-            }
-            Err(error) if orders.is_empty() && !matches!(decode_contents(bytes), Ok(Some(_))) => {
-                return Err(error.into());
-            }
-            Err(_) => return Ok(orders),
-        }
+    if let Ok(Ok(record)) = verify_checksum(bytes).map(super::order_file_v1::decode_record) {
+        return (record.orders, true);
     }
+    // Entries have no frames, but each order starts with the id of its cluster.
+    let (prefix, mut orders) = (encoding::encode(&cluster_id), Vec::new());
+    for offset in (0..bytes.len()).filter(|&offset| bytes[offset..].starts_with(&prefix)) {
+        orders.extend(postcard::from_bytes(&bytes[offset..]).ok().map(Arc::new));
+    }
+    (orders, false)
 }
 
 #[cfg(test)]
@@ -224,11 +220,13 @@ pub(super) mod tests {
 
     use super::*;
 
+    const CLUSTER_ID: Digest = Digest([0xc1; 32]);
+
     /// Returns a record with one order per element of `ids`, and requirements for `task_count` tasks.
     pub fn create_record(ids: &[u8], task_count: u8) -> Arc<OrderRecord> {
         let create_order = |&id| {
             let order = Order {
-                cluster_id: Digest::default(),
+                cluster_id: CLUSTER_ID,
                 id: Digest([id; 32]),
                 previous: Digest::default(),
                 unix_time_s: 0,
@@ -261,7 +259,10 @@ pub(super) mod tests {
             fs::read(&path).unwrap()
         });
         assert_eq!(decode_record(&new).as_ref(), Some(&later));
-        assert_eq!(salvage_orders(&new).unwrap(), later.get_orders());
+        assert_eq!(
+            salvage_orders(&new, CLUSTER_ID),
+            (later.get_orders().to_vec(), true)
+        );
         for offset in 0..new.len() {
             let mut flipped = new.clone();
             flipped[offset] ^= 0x80;

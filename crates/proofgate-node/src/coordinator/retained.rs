@@ -12,7 +12,7 @@ use proofgate_transport::{Peer, Status};
 
 use super::{operator_api::OperatorApi, signing::LocalSigner};
 use crate::{
-    node::run_blocking,
+    node::{Node, run_blocking},
     raft::{AppliedState, Replica},
 };
 
@@ -34,46 +34,27 @@ pub(super) async fn get_retained(
     _: GetRetained,
 ) -> Result<Retained, Status> {
     let blobs = api.blobs.clone();
-    let mut retained = describe_retained(&api.signers.default, &api.applied, &peer, move |blob| {
-        blobs.has_blob(blob)
-    })
-    .await;
-    let held = api
-        .node
-        .held_rounds
-        .get_rounds(api.node.consortium.get_task_id());
-    if crate::failpoint::trigger("list_retained_tasks") {
-        retained.tasks.clear();
-    }
-    if crate::failpoint::trigger("list_held_rounds") {
-        return Ok(retained);
-    }
-    let announcements = &mut retained.transcript.announcements;
-    let listed = BTreeSet::from_iter(announcements.iter().map(|it| it.statement.round));
-    let expired = Vec::from_iter(held.iter().filter(|(number, _)| !listed.contains(number)));
-    announcements.extend(expired.iter().map(|(_, round)| round.announcement.clone()));
-    let list_stored = move || {
-        let blobs = held.values().flat_map(|round| &round.blobs);
-        Vec::from_iter(
-            blobs
-                .filter(|&&blob| api.blobs.has_blob(blob))
-                .map(|blob| blob.hash),
-        )
-    };
-    retained
-        .stored_blobs
-        .extend(run_blocking(list_stored).await);
-    Ok(retained)
+    let has_blob = move |blob| blobs.has_blob(blob);
+    Ok(describe_retained(
+        &api.node,
+        &api.signers.default,
+        &api.applied,
+        &peer,
+        has_blob,
+    )
+    .await)
 }
 
+/// Describes the retained and the held rounds of the task of `node`.
 pub(super) async fn describe_retained(
+    node: &Node,
     signer: &LocalSigner,
     applied: &AppliedState,
     peer: &Peer,
     has_blob: impl Fn(BlobRef) -> bool + Send + 'static,
 ) -> Retained {
     let order_record = signer.summarize_record().order_record;
-    let (mut transcript, tasks, public_blobs, restorable) = {
+    let (mut transcript, mut tasks, mut public_blobs, restorable) = {
         let state = applied.read();
         let mut transcript = state.to_transcript(false);
         if let Some(record) = order_record.filter(|it| !it.is_covered_by(&state.operator_chain)) {
@@ -96,6 +77,17 @@ pub(super) async fn describe_retained(
             Vec::from_iter(state.list_restorable_rounds().filter_map(find_state)),
         )
     };
+    if crate::failpoint::trigger("list_retained_tasks") {
+        tasks.clear();
+    }
+    if !crate::failpoint::trigger("list_held_rounds") {
+        let held = node.held_rounds.get_rounds(node.consortium.get_task_id());
+        let announcements = &mut transcript.announcements;
+        let listed = BTreeSet::from_iter(announcements.iter().map(|it| it.statement.round));
+        let expired = held.iter().filter(|(number, _)| !listed.contains(number));
+        announcements.extend(expired.map(|(_, round)| round.announcement.clone()));
+        public_blobs.extend(held.values().flat_map(|round| &round.blobs));
+    }
     let list_stored = move || {
         let stored = public_blobs.into_iter().filter(|&blob| has_blob(blob));
         BTreeSet::from_iter(stored.map(|blob| blob.hash))

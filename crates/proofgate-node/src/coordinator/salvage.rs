@@ -44,7 +44,9 @@ pub struct SalvagedFiles {
     proofs: ProofIndex,
     /// The directory of each log, and its extent.
     logs: Vec<(PathBuf, LogExtent)>,
-    has_order_record: bool,
+    /// The number of orders in the longest intact order record, and in each damaged one.
+    intact_order_count: Option<usize>,
+    damaged_records: Vec<(PathBuf, usize)>,
     /// By task, the latest round after which a file of bodies or of the history is named, and that file.
     latest_round_files: BTreeMap<Option<TaskId>, Option<(u64, PathBuf)>>,
 }
@@ -123,8 +125,14 @@ impl SalvagedFiles {
                 ClusterState::decode(restart.state)?.to_cluster_transcript(false)
             }
             ORDER_FILE_NAME => {
-                let orders = salvage_orders(&read_readable_blocks(path)?)?;
-                self.has_order_record = true;
+                let (orders, is_intact) =
+                    salvage_orders(&read_readable_blocks(path)?, consortium.cluster_id);
+                if is_intact {
+                    self.intact_order_count = self.intact_order_count.max(Some(orders.len()));
+                } else {
+                    tracing::warn!("{} is damaged", path.display());
+                    self.damaged_records.push((path.to_owned(), orders.len()));
+                }
                 Transcript {
                     orders,
                     ..Transcript::default()
@@ -202,7 +210,14 @@ impl SalvagedFiles {
             .iter()
             .filter(|(_, log)| log.end == latest.end)
             .count();
-        (!self.has_order_record && !latest.is_damaged && copy_count == 1).then_some(directory)
+        (self.intact_order_count.is_none() && !latest.is_damaged && copy_count == 1)
+            .then_some(directory)
+    }
+
+    /// Returns a damaged order record, unless an intact one has as many orders. Its last orders may be lost.
+    pub fn find_damaged_record(&self) -> Option<&Path> {
+        let (path, count) = (self.damaged_records.iter()).max_by_key(|(_, count)| count)?;
+        (Some(*count) > self.intact_order_count).then_some(path)
     }
 
     /// Lists the hashes that name a file or the result of a step record, intact or not.

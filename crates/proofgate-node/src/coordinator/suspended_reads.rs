@@ -121,12 +121,14 @@ impl SuspendedReads {
 
     async fn get_retained(self: Arc<Self>, peer: Peer, _: GetRetained) -> Result<Retained, Status> {
         let files = self.files.clone();
-        Ok(
-            describe_retained(&self.signer, &self.applied, &peer, move |blob| {
-                files.has_blob(blob.hash)
-            })
-            .await,
+        Ok(describe_retained(
+            &self.node,
+            &self.signer,
+            &self.applied,
+            &peer,
+            move |blob| files.has_blob(blob.hash),
         )
+        .await)
     }
 
     async fn list_certificates(
@@ -167,7 +169,9 @@ impl SuspendedReads {
         request: ReadBlob,
     ) -> Result<((), DownloadChunks), Status> {
         let blob = request.get_blob();
-        let is_public = self.applied.read().list_public_blobs().any(|it| it == blob);
+        let is_retained = self.applied.read().list_public_blobs().any(|it| it == blob);
+        let is_public = is_retained
+            || (self.node.held_rounds).has_blob(self.node.consortium.get_task_id(), blob);
         if !is_public || is_withheld(&self.applied.read(), peer.principal, blob) {
             return Err(self.describe_suspension());
         }

@@ -130,7 +130,7 @@ impl ArchiveOptions {
         registry.register_collector(Box::new(metrics.clone()));
         let write = async {
             let operator = loop {
-                match cluster.select_task(name).await {
+                match cluster.select_retained_task(name).await {
                     Err(error @ Error::Timeout { .. }) => wait_for_retry(error.into()).await?,
                     result => break result?,
                 }
@@ -152,10 +152,21 @@ impl ArchiveOptions {
         operator: &Operator,
         known: &BTreeSet<String>,
     ) -> anyhow::Result<Vec<Operator>> {
+        if self.client.task.is_some() {
+            return Ok(Vec::new());
+        }
+        let is_new = |name: &String| name != DEFAULT_TASK_NAME && !known.contains(name);
         let mut operators = Vec::new();
-        if self.client.task.is_none() {
-            for task in operator.get_session().list_tasks().await? {
-                if task.name != DEFAULT_TASK_NAME && !known.contains(&task.name) {
+        match operator.get_session().list_tasks().await {
+            // The coordinators that are left may have the only copy.
+            Err(Error::Timeout { .. }) => {
+                let tasks = operator.read_retained(Vec::new(), &[]).await?.tasks;
+                for task in tasks.into_iter().filter(|it| is_new(&it.name)) {
+                    operators.push(operator.to_task(task)?);
+                }
+            }
+            tasks => {
+                for task in tasks?.into_iter().filter(|it| is_new(&it.name)) {
                     operators.push(operator.select_task(&task.name).await?);
                 }
             }

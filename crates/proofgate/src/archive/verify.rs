@@ -145,13 +145,10 @@ pub async fn read_archived_bundle(
     round: Option<u64>,
     includes_proofs: bool,
 ) -> anyhow::Result<AuditBundle> {
-    let tasks = match task {
-        Some(_) => ArchivedCluster::read(location, &consortium).await?.tasks,
-        None => Vec::new(),
-    };
+    let ArchivedCluster { tasks, chains } = ArchivedCluster::read(location, &consortium).await?;
     let consortium = &select_tasks(consortium, tasks, task)?.0;
     let mut archive = Archive::open(location, consortium, false).await?;
-    let (data, _) = archive.read_verified(consortium, &[]).await?;
+    let (data, _) = archive.read_verified(consortium, &chains).await?;
     let round = round.unwrap_or(data.certificates.len() as u64);
     read_bundle(&archive, &data, round, includes_proofs).await
 }

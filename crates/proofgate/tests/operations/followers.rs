@@ -13,7 +13,7 @@ use crate::{
         DIMENSION, TIMEOUT, assert_contains,
         cluster::{TestCluster, create_settings},
         command::Shell,
-        wait_until, wait_until_ready, write_model,
+        parse_principal, wait_until, wait_until_ready, write_model,
     },
     task_faults::{complete_round, create_task},
 };
@@ -288,4 +288,48 @@ async fn held_rounds_survive_new_disks_and_a_replacement() {
         &shell.run_script(VERIFY),
         "the models of 8 published rounds",
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follower_takes_the_held_rounds_of_a_task_from_a_suspended_survivor() {
+    let cluster = TestCluster::create(0, 0, create_settings());
+    let (cluster, shell, wire) = start_with_stopped_follower(cluster).await;
+    let survivor = parse_principal("coordinator-3");
+    // The survivor is then part of every majority.
+    cluster.kill_node(parse_principal("coordinator-1"));
+    for _ in 0..5 {
+        complete_round(&wire).await;
+    }
+    cluster.kill_nodes();
+    (cluster.get_node_shell(survivor))
+        .run_script("proofgate coordinator --config node.toml --suspend");
+    cluster.start_node(survivor).unwrap();
+    let script = format!("exec {UPDATE} --follow --timeout 3s");
+    let mut command = tokio::process::Command::from(shell.build_command(&script));
+    let _follower = command.kill_on_drop(true).spawn().unwrap();
+    let fetch = "proofgate audit fetch --archive archive --task wire --round 1 --output bundle";
+    wait_until("round 1 is archived", async || {
+        shell
+            .build_command(fetch)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn bundle_is_fetched_with_an_order_that_only_another_task_has_archived() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let shell = &cluster.operator_shell.with_variable("ARCHIVE", "archive");
+    let wire = create_task(&cluster, "wire").await;
+    cluster.run_operator("resume --rounds 1 --task wire");
+    complete_round(&wire).await;
+    let task = wire[0].get_session().get_task().unwrap().id;
+    shell.run_script(&format!(
+        "{UPDATE}; rm archive/{task}/orders/0000000002-*; {VERIFY}
+        proofgate audit fetch --archive archive --task wire --round 1 --output bundle
+        proofgate audit verify bundle --consortium ../consortium.toml"
+    ));
 }

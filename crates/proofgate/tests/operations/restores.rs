@@ -497,3 +497,35 @@ async fn export_reports_the_lost_rounds_of_a_task_that_it_has_already_committed(
     }
     cluster.run_operator("export --output export");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn salvage_reads_on_in_a_damaged_order_record_and_reports_it() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let shell = &cluster.operator_shell.with_variable("ARCHIVE", "archive");
+    // The survivor is then part of every majority.
+    cluster.kill_node(parse_principal("coordinator-1"));
+    for step in 0..8 {
+        cluster.run_operator(&format!("attach --set step={step}"));
+    }
+    shell.run_script(UPDATE);
+    cluster.run_operator("revoke bank-3");
+    cluster.kill_nodes();
+    let survivor = cluster
+        .get_directory()
+        .get_node(parse_principal("coordinator-2"));
+    let intact = std::fs::read(survivor.get_identity_path().join("order-record")).unwrap();
+    let mut zeroed = intact.clone();
+    zeroed[512..1_024].fill(0);
+    let salvage = format_audit("salvage copy --archive archive --output export");
+    for (bytes, has_revocation) in [(&zeroed[..], true), (&intact[..intact.len() - 200], false)] {
+        shell.run_script("rm -rf export; mkdir -p copy");
+        std::fs::write(shell.directory.join("copy/order-record"), bytes).unwrap();
+        shell.expect_error(
+            &salvage,
+            "any order in the damaged part of copy/order-record",
+        );
+        let roster: serde_json::Value =
+            serde_json::from_str(&shell.read_text("export/roster.json")).unwrap();
+        assert_eq!(roster["banks"].get("3").is_none(), has_revocation);
+    }
+}
