@@ -236,7 +236,7 @@ impl Tasks {
             _ => authorize(peer),
         });
         let mut router = crate::link_probe::add_routes(router);
-        if node.principal.role == Role::Coordinator {
+        if matches!(node.principal.role, Role::Coordinator | Role::Ingest) {
             router = router.relay_connections(&node.relays);
         }
         // A bank repeats these at no cost to its round.

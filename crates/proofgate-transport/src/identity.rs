@@ -449,6 +449,7 @@ impl CertificateFiles {
             crate::wire::BULK_PROTOCOL.into(),
             b"h2".to_vec(),
             crate::wire::RELAY_PROTOCOL.into(),
+            crate::wire::INGEST_RELAY_PROTOCOL.into(),
         ];
         server_config.session_storage = Arc::new(NoServerSessionStorage {});
         server_config.send_tls13_tickets = 0;

@@ -137,7 +137,7 @@ impl Router {
         self
     }
 
-    /// Connects authorized nodes to the coordinators of `relays`, at their request.
+    /// Serves the tunnels that authorized nodes request. An ingest node serves only those to itself.
     pub fn relay_connections(mut self, relays: &Relays) -> Self {
         self.relays = Some(relays.clone());
         self

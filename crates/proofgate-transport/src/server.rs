@@ -33,6 +33,7 @@ use crate::{
     pacing::{Pacer, TrafficReporter},
     pki::{Expiry, parse_certificate},
     profile::get_profile,
+    relay::{find_callee_role, is_relayed},
     responder::{Caller, Responder},
     router::Route,
     runtimes::Runtimes,
@@ -175,8 +176,8 @@ impl Server {
         });
         let peer_traffic = self.identity.get_peers().get_traffic(peer.principal);
         stream.get_mut().0.peer_traffic = Some(peer_traffic);
-        if stream.get_ref().1.alpn_protocol() == Some(RELAY_PROTOCOL.as_bytes()) {
-            let serve = async move { self.serve_tunnel(peer, stream).await }.boxed();
+        if let Some(role) = find_callee_role(stream.get_ref().1.alpn_protocol()) {
+            let serve = async move { self.serve_tunnel(peer, role, stream).await }.boxed();
             return Ok(OpenedConnection {
                 peer,
                 runtime,
@@ -223,15 +224,25 @@ impl Server {
         })
     }
 
-    /// Relays the connection of a node, and returns the reason to close it.
-    async fn serve_tunnel(&self, peer: Peer, stream: TlsStream<MonitoredStream>) -> BoxError {
+    /// Relays the connection of `peer` to a node of `callee_role`, and returns the reason to close it.
+    async fn serve_tunnel(
+        &self,
+        peer: Peer,
+        callee_role: Role,
+        stream: TlsStream<MonitoredStream>,
+    ) -> BoxError {
         let Some(relays) = self
             .router
             .relays
             .as_ref()
-            .filter(|_| peer.principal.role.is_node())
+            .filter(|_| is_relayed(peer.principal.role, callee_role))
         else {
-            return "only coordinators relay, and only for nodes".into();
+            return format!(
+                "this node relays no connection of {} to the role {}",
+                peer.principal,
+                callee_role.as_str()
+            )
+            .into();
         };
         let wait_for_denial = async {
             loop {
@@ -244,7 +255,7 @@ impl Server {
         tokio::select! {
             biased;
             status = wait_for_denial => status.into(),
-            result = relays.serve_tunnel(peer.principal, stream) => {
+            result = relays.serve_tunnel(peer.principal, callee_role, stream) => {
                 result.err().unwrap_or_else(|| "closed by the peer".into())
             }
         }

@@ -12,6 +12,8 @@ use crate::{Rpc, inbox::Inbox};
 
 /// The ALPN name of a request to relay a connection, and the path under which it is authorized.
 pub(crate) const RELAY_PROTOCOL: &str = "proofgate-relay";
+/// The ALPN name of a request to relay a connection to an ingest node.
+pub(crate) const INGEST_RELAY_PROTOCOL: &str = "proofgate-ingest-relay";
 /// The ALPN name of HTTP/2 on a connection of [`BulkClients`](crate::BulkClients).
 pub(crate) const BULK_PROTOCOL: &[u8] = b"proofgate-bulk";
 /// The ALPN name that a node adds to its ClientHello, so that its handshake precedes those of banks. No server selects it.

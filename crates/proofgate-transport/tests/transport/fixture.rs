@@ -154,6 +154,16 @@ impl Consortium {
 
     /// Connects with the certificate of `principal`, or with none.
     pub async fn connect_raw(&self, server: &Server, principal: Option<Principal>) -> RawClient {
+        (self.connect_with_protocols(&server.endpoint, principal, &[])).await
+    }
+
+    /// Like [`Self::connect_raw`], and offers the ALPN names `protocols`.
+    pub async fn connect_with_protocols(
+        &self,
+        server: &Endpoint,
+        principal: Option<Principal>,
+        protocols: &[&str],
+    ) -> RawClient {
         let mut roots = rustls::RootCertStore::empty();
         let pem = self.authority.get_certificate_pem().as_bytes();
         roots
@@ -163,7 +173,7 @@ impl Consortium {
         let builder = rustls::ClientConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions();
         let builder = builder.unwrap().with_root_certificates(roots);
-        let config = match principal {
+        let mut config = match principal {
             None => builder.with_no_client_auth(),
             Some(principal) => {
                 self.issue_identity(principal);
@@ -176,8 +186,11 @@ impl Consortium {
                     .unwrap()
             }
         };
-        let socket = TcpStream::connect(&server.endpoint.address).await.unwrap();
-        let name = "coordinator-1.proofgate.invalid".try_into().unwrap();
+        config.alpn_protocols = Vec::from_iter(protocols.iter().map(|it| it.as_bytes().to_vec()));
+        let socket = TcpStream::connect(&server.address).await.unwrap();
+        let name = format!("{}.proofgate.invalid", server.principal)
+            .try_into()
+            .unwrap();
         let connector = tokio_rustls::TlsConnector::from(Arc::new(config));
         RawClient(connector.connect(name, socket).await.unwrap())
     }

@@ -4,7 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use proofgate_core::{Principal, Role};
 use proofgate_transport::{BankLimits, Client, Endpoint, Relays, Router, Status, bind, serve};
-use tokio::{net::TcpSocket, time::sleep};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpSocket,
+    time::sleep,
+};
 
 use crate::fixture::*;
 
@@ -81,4 +85,49 @@ async fn relay_connects_only_authorized_nodes_and_only_to_the_coordinator_that_t
         call(NODE, SERVER, IMPOSTOR),
     );
     assert_eq!(results, (Some(NODE), None, None, None, None));
+}
+
+/// Returns the first byte that `caller` gets from a relay, for a tunnel to [`NODE`] at the address of `server_principal`.
+async fn request_ingest_tunnel(caller: Principal, server_principal: Principal) -> Option<u8> {
+    let consortium = Consortium::new();
+    let start_relay = |principal| {
+        let identity = consortium.issue_identity(principal);
+        let listener = bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let address = listener.local_addr().unwrap().to_string();
+        let router = Router::new().relay_connections(&Relays::new(&identity, None, |_, _| {}));
+        let authorizer = Arc::new(|_: &proofgate_transport::Peer, _| Ok(()));
+        tokio::spawn(serve(
+            listener,
+            identity,
+            router,
+            BankLimits::default(),
+            authorizer,
+        ));
+        address
+    };
+    let (relay_address, address) = (start_relay(RELAY), start_relay(server_principal));
+    let relay = Endpoint {
+        principal: RELAY,
+        address: relay_address,
+    };
+    let protocols = ["proofgate-ingest-relay"];
+    let RawClient(mut stream) =
+        (consortium.connect_with_protocols(&relay, Some(caller), &protocols)).await;
+    let length = (address.len() as u16).to_be_bytes();
+    let request = [&NODE.id.to_be_bytes()[..], &length, address.as_bytes()].concat();
+    stream.write_all(&request).await.ok()?;
+    stream.flush().await.ok()?;
+    stream.read_u8().await.ok()
+}
+
+#[tokio::test]
+async fn relay_connects_only_coordinators_to_an_address_at_which_the_named_ingest_node_authenticates()
+ {
+    let other = Principal::new(Role::Ingest, 3);
+    let results = tokio::join!(
+        request_ingest_tunnel(SERVER, NODE),
+        request_ingest_tunnel(SERVER, other),
+        request_ingest_tunnel(other, NODE),
+    );
+    assert_eq!(results, (Some(0), None, None));
 }

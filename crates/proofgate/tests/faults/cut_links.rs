@@ -329,6 +329,32 @@ async fn ingest_nodes_that_reach_no_other_site_copy_to_a_coordinator() {
     cluster.assert_no_exits();
 }
 
+/// No two adders at different sites are within direct reach of a majority of the coordinators.
+#[tokio::test]
+async fn bodies_are_folded_at_their_holders_although_two_links_between_sites_are_cut() {
+    let mut setup = Setup::new(4, 4);
+    (setup.topology.sites, setup.topology.verifiers) = (4, 4);
+    let topology = setup.topology.clone();
+    let cluster = start_cluster(setup).await;
+    let round = cluster.open_round().await;
+    let honest = round.verify_unfolded().await;
+    let list_site = |coordinator: Principal| {
+        let mut nodes = cluster.list_all_nodes();
+        nodes.retain(|&node| topology.get_site(node) == topology.get_site(coordinator));
+        nodes
+    };
+    for pair in cluster.list_leader_first().await.chunks(2) {
+        cut_links(&cluster, &list_site(pair[0]), &list_site(pair[1]));
+    }
+    // No body is copied or uploaded again, and no coordinator adds one.
+    cluster.arm_failpoint(ANY_NODE, "body_write", "fail");
+    cluster.arm_failpoint("coordinator", "sum_requested", "fail");
+    cluster.disarm_failpoint(ANY_NODE, "fold");
+    round.expect_receipts(&honest).await;
+    round.finish().await;
+    cluster.assert_no_exits();
+}
+
 #[derive(Clone, Copy)]
 enum HolderFault {
     /// No holder can be the reducer of another.

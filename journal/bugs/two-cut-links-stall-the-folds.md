@@ -1,0 +1,21 @@
+# Two cut links between sites stalled every round for minutes
+
+- **Found by:** a model tester. With the links 1-2 and 3-4 cut, the certificate came 60 to 156 s after the deadline in every round, and healthy ingest nodes were ejected. One cut link cost 7 s.
+  With one coordinator down and a second behind a firewall that dropped its calls to the ingest nodes, a round took 271 s.
+- **Cause:** A fold needs a majority of coordinators that each read the sums of two sites. Calls to coordinators were relayed, but those to ingest nodes were not, so no plan with ingest adders had a majority.
+  The scheduler judges nodes, not links, and found a plan with coordinators as adders only by chance.
+- **Fix:** A coordinator reaches an ingest node through [relays](../../docs/elections.md#cut-links) too.
+- **Test:** `bodies_are_folded_at_their_holders_although_two_links_between_sites_are_cut`. `relay_connects_only_coordinators_to_an_address_at_which_the_named_ingest_node_authenticates` covers the guard.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Record failed links in the scheduler | Not built. It is one more judge of health, and each link costs a failed fold in each round |
+| Ask the site's coordinator to reduce a range | Not built. It needs its own memory of cut links, and leaves the leader's probes failing |
+| Relay to the registered address | Rejected. A node states its own address, so a hacked site would get raw TCP to any host in the relay's network |
+| Relay once the node has authenticated on the same socket | Chosen |
+| Relay the calls of ingest nodes too | Rejected. They can choose another partner, and a relay would carry a quarter of the bodies |
+
+**Cost:** The sums load the relay's link. A coordinator that calls a dead ingest node also asks each other coordinator for a tunnel, every 3 s at most.
+An ingest node that must read a body from another across a cut link still fails after 10 s.
