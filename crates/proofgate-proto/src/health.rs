@@ -90,7 +90,7 @@ fn describe_stall(status: &ClusterStatus, silence_ms: u64) -> String {
     let up = coordinators.filter(|node| node.is_up);
     let is_voter = |node: &&NodeStatus| status.voters.iter().any(|&id| node.node == id.into());
     let (up_count, voter_count) = (up.clone().count(), up.filter(is_voter).count());
-    let majority = Committee::compute_majority(count);
+    let majority = Committee::compute_majority(count).max(status.quorum_size as usize);
     let consequence = match up_count < majority {
         true => format!("rounds stall without {majority}, unless only this one is cut off"),
         false if status.voters.is_empty() => {

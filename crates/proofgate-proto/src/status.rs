@@ -36,6 +36,9 @@ pub struct ClusterStatus {
     pub lacks_majority: bool,
     /// The coordinators that vote.
     pub voters: Vec<CoordinatorId>,
+    /// The number of them that an election and a commit need. It exceeds a majority in a committee that has grown to 5 or 7.
+    #[serde(default)]
+    pub quorum_size: u32,
     /// The coordinator that the operator has ordered to join the committee, until it has.
     pub newcomer: Option<NewcomerStatus>,
     /// Whether the opening of rounds is paused.

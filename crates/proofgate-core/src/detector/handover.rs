@@ -24,8 +24,11 @@ pub enum HandoverCause {
 
 /// Returns whether a coordinator with the capabilities `own` is slow, while a majority of `members` is healthy.
 pub fn is_slow_minority(own: Capabilities, members: &[Capabilities]) -> bool {
-    let healthy = members.iter().filter(|it| it.voting.is_healthy());
-    own.is_lagging() && healthy.count() >= Committee::compute_majority(members.len())
+    own.is_lagging() && count_healthy(members) >= Committee::compute_majority(members.len())
+}
+
+fn count_healthy(members: &[Capabilities]) -> usize {
+    members.iter().filter(|it| it.voting.is_healthy()).count()
 }
 
 /// After a resignation, no leader resigns for late answers within this time.
@@ -42,6 +45,8 @@ pub struct Handover {
     certified_counts: Option<[u64; 2]>,
     /// Whether it lacks CPU, and no other voter has any to spare.
     lacks_successor: bool,
+    /// The votes that an election needs, if those are more than a majority of the voters.
+    quorum_size: usize,
     /// When it was last not in a slow minority.
     timely_at: Duration,
     /// When the others were last too slow to form a majority without it.
@@ -72,6 +77,11 @@ impl Handover {
         self.lacks_successor = has_late_threads && max_idle_millicores < MIN_SUCCESSOR_MILLICORES;
     }
 
+    /// Records the number of votes that an election needs. A reserved vote makes that more than a majority.
+    pub fn record_quorum_size(&mut self, quorum_size: usize) {
+        self.quorum_size = quorum_size;
+    }
+
     /// Records that the leader has resigned, and is still in office at `now`.
     pub fn restart(&mut self, now: Duration) {
         (self.timely_at, self.quorum_since) = (now, now);
@@ -98,7 +108,9 @@ impl Handover {
         {
             self.probation_end = now + PROBATION_DURATION;
         }
-        if !is_slow_minority(own, voters) || is_on_probation || (is_late && self.lacks_successor) {
+        let quorum_size = Committee::compute_majority(voters.len()).max(self.quorum_size);
+        let is_replaceable = own.is_lagging() && count_healthy(voters) >= quorum_size;
+        if !is_replaceable || is_on_probation || (is_late && self.lacks_successor) {
             self.timely_at = now;
         }
         // Saturated links and disks delay each coordinator in turn, and make an election last for many seconds.
@@ -106,7 +118,7 @@ impl Handover {
         let other_count = (voters.iter().filter(|it| !is_degraded(it)).count()
             + usize::from(is_degraded(&own)))
         .saturating_sub(1);
-        if other_count < Committee::compute_majority(voters.len()) {
+        if other_count < quorum_size {
             self.needed_at = now;
         }
         // By then a further poll has been reported.

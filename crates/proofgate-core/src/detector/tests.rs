@@ -374,3 +374,18 @@ fn slow_site_of_three_is_ejected_although_a_body_has_three_copies() {
     let placement = Placement::new((0..9).map(describe).collect(), 3);
     assert_eq!(placement.ejected, [0, 3, 6].map(get_ingest).into());
 }
+
+#[test]
+fn slow_leader_stays_while_the_healthy_voters_are_a_majority_but_no_quorum() {
+    let [slow, silent] = [Cause::SlowDisk, Cause::Silent].map(|it| Capabilities::from_causes([it]));
+    let healthy = Capabilities::default();
+    let resigns = |quorum_size, last| {
+        let (mut handover, voters) = (Handover::default(), [slow, healthy, healthy, healthy, last]);
+        handover.record_quorum_size(quorum_size);
+        (0..20).any(|seconds| {
+            (handover.step((slow, &voters), true, Duration::from_secs(seconds))).is_some()
+        })
+    };
+    assert!(resigns(3, silent) && resigns(4, healthy));
+    assert!(!resigns(4, silent) && !resigns(4, slow));
+}

@@ -82,6 +82,7 @@ impl ClusterSource for StatusReporter {
                     .voting
                     .is_usable(),
             voters: voters.into_values().collect(),
+            quorum_size: self.replica.get_quorum_size() as u32,
             newcomer: state.list_newcomers().next().map(|member| NewcomerStatus {
                 coordinator: member.id,
                 has_caught_up: state.awaited_newcomer.is_none(),

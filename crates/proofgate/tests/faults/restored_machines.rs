@@ -3,6 +3,7 @@
 use std::fs;
 
 use proofgate_core::{Principal, state::Operation};
+use proofgate_proto::{health::Health, status::ClusterStatus};
 
 use crate::{
     eviction::wait_for_voters,
@@ -97,6 +98,13 @@ async fn committee_that_grows_from_4_to_6_confirms_nothing_with_3_of_5() {
     round.expect_receipts(&submissions[..1]).await;
     cluster.kill_nodes(&stopped[1..]);
     assert_stalls("a receipt", round.expect_receipts(&submissions[1..2])).await;
+    let names_quorum = |status: &ClusterStatus| {
+        let problems = Health::from_cluster(status).problems;
+        (problems.iter())
+            .any(|it| it.contains("3 of 5 coordinators are reachable: rounds stall without 4"))
+    };
+    let survivor = *members.iter().find(|it| !stopped.contains(it)).unwrap();
+    (cluster.wait_for_status(survivor, "the size of the quorum", names_quorum)).await;
     cluster.start_nodes(&stopped);
     round.expect_receipts(&submissions).await;
     round.finish().await;

@@ -37,6 +37,7 @@ impl Leader {
             let voters = Vec::from_iter(voters.map(|id| view.get_capabilities(id.into())));
             let own = view.get_capabilities(node.principal);
             handover.record_certified_count(view.tasks.values().map(|it| it.certified_count).sum());
+            handover.record_quorum_size(replica.get_quorum_size());
             let successors = (view.ingest.iter()).filter(|it| {
                 it.capabilities.voting.is_healthy() && it.endpoint.principal != node.principal
             });
