@@ -210,6 +210,21 @@ impl AppliedState {
             .await
     }
 
+    /// Does the same as [`Self::wait_for`] until `find` has returned the same value for `duration`.
+    pub async fn wait_for_constant<T: PartialEq>(
+        &self,
+        find: impl Fn(&ClusterState) -> Option<T>,
+        duration: Duration,
+    ) -> T {
+        loop {
+            let found = self.wait_for(&find).await;
+            let change = self.wait_for(|it| (find(it).as_ref() != Some(&found)).then_some(()));
+            if tokio::time::timeout(duration, change).await.is_err() {
+                return found;
+            }
+        }
+    }
+
     /// Waits until `find` returns a value. It runs after every applied entry of this task or of the cluster.
     pub async fn wait_for_ledger<T>(&self, find: impl FnMut(&ClusterState) -> Option<T>) -> T {
         self.find_after_changes(self.ledger.subscribe(), find).await

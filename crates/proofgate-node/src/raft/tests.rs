@@ -168,3 +168,25 @@ async fn entries_and_appends_are_limited_by_bytes() {
     log.blocking_append(entries).await.unwrap();
     assert_eq!(log.limited_get_log_entries(0, 5).await.unwrap().len(), 3);
 }
+
+#[tokio::test(start_paused = true)]
+async fn value_is_constant_only_from_its_latest_change() {
+    use tokio::time::{Duration, Instant, sleep};
+    let consortium = Consortium::new(Digest::default(), Vec::new(), Vec::new(), 1);
+    let applied = AppliedState::new(ClusterState::new(&consortium), 0);
+    let change_limits = async {
+        for (index, round_limit) in (1..).zip([Some(1), None, Some(1), Some(2)]) {
+            sleep(Duration::from_secs(9)).await;
+            let mut state = ClusterState::new(&consortium);
+            state.round_limit = round_limit;
+            applied.replace(index, state);
+        }
+    };
+    let find_limit = |state: &ClusterState| state.round_limit.filter(|&limit| limit > 0);
+    let (start, duration) = (Instant::now(), Duration::from_secs(10));
+    let (limit, ()) = tokio::join!(
+        applied.wait_for_constant(find_limit, duration),
+        change_limits
+    );
+    assert_eq!((limit, start.elapsed().as_secs()), (2, 4 * 9 + 10));
+}

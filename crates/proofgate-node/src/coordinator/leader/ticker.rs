@@ -37,12 +37,14 @@ impl Leader {
             (round.get_number(), last_tick_at)
         });
         loop {
-            let Ok(number) = timeout(STALL_ALARM_TIMEOUT, applied.wait_for(find_number)).await
-            else {
-                let stall = find_opening_stall(&applied.read());
-                let number = applied.read().certificates.len() as u64 + 1;
-                self.raise_round_alarms(number, stall);
-                continue;
+            let number = tokio::select! {
+                biased;
+                number = applied.wait_for(find_number) => number,
+                stall = applied.wait_for_constant(find_opening_stall, STALL_ALARM_TIMEOUT) => {
+                    let number = applied.read().certificates.len() as u64 + 1;
+                    self.raise_round_alarms(number, [stall]);
+                    continue;
+                }
             };
             let (driver, origin) = match inherited.take() {
                 Some((round, last_tick_at)) if round == number => {
