@@ -216,10 +216,10 @@ impl Session {
         backoff.max(*self.0.hedge_extension.lock())
     }
 
-    /// Waits for `timeout`, and then while a large response fills the caller's link.
+    /// Waits for `timeout`, and then while a large request or response fills the caller's link.
     pub(crate) async fn wait_for_idle_link(&self, timeout: Duration) {
         sleep_while_running(timeout).await;
-        let wait = self.0.client.wait_while_receiving(PROGRESS_INTERVAL);
+        let wait = self.0.client.wait_while_transferring(PROGRESS_INTERVAL);
         _ = tokio::time::timeout(Schedule::LARGE_RESPONSE.attempt_timeout, wait).await;
     }
 

@@ -157,7 +157,7 @@ impl Client {
         }
     }
 
-    /// Reaches coordinators through `relays` while the direct links to them are cut.
+    /// Reaches nodes through `relays` while the direct links to them are cut.
     pub fn with_relays(mut self, relays: &Relays) -> Self {
         self.relays = Some(relays.clone());
         self
@@ -203,10 +203,19 @@ impl Client {
 
     /// Returns after the first `interval` in which responses have not kept this client's link busy.
     pub async fn wait_while_receiving(&self, interval: Duration) {
+        (self.wait_while_busy(interval, |(_, received)| received)).await
+    }
+
+    /// Does the same as [`Self::wait_while_receiving`] for requests and responses together.
+    pub async fn wait_while_transferring(&self, interval: Duration) {
+        (self.wait_while_busy(interval, |(sent, received)| sent + received)).await
+    }
+
+    async fn wait_while_busy(&self, interval: Duration, select_bytes: fn((u64, u64)) -> u64) {
         loop {
-            let (_, initial_bytes) = self.get_byte_counts();
+            let initial_bytes = select_bytes(self.get_byte_counts());
             tokio::time::sleep(interval).await;
-            let byte_count = self.get_byte_counts().1 - initial_bytes;
+            let byte_count = select_bytes(self.get_byte_counts()) - initial_bytes;
             if (byte_count as f64) < BUSY_BYTES_PER_SECOND * interval.as_secs_f64() {
                 return;
             }

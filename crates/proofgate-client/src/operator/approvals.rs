@@ -18,7 +18,10 @@ use proofgate_transport::{Code, Rpc, Status};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{ModelFiles, Operator, get_unix_time_s};
-use crate::{Error, failover::compute_lasting_backoff};
+use crate::{
+    Error,
+    failover::{Schedule, compute_lasting_backoff},
+};
 
 /// One of two coordinators is honest.
 const MIN_RESPONSE_COUNT: usize = 2;
@@ -224,19 +227,25 @@ impl Operator {
                 failure_count += 1;
             }
         };
-        let timeout = Some(self.0.0.timeouts.request);
-        (self.0.run_with_timeout("request", timeout, repeat)).await
+        let timeout = self.0.0.timeouts.request;
+        tokio::select! {
+            biased;
+            result = Box::pin(repeat) => result,
+            () = self.0.wait_for_idle_link(timeout) => Err(self.0.describe_timeout("request", timeout)),
+        }
     }
 
     async fn call_each_once<R: Rpc + Clone>(&self, request: &R) -> (Vec<R::Response>, Vec<Status>) {
         let (committees, timeout) = (
             self.0.get_cluster().get_committees(),
-            self.0.0.timeouts.request,
+            Schedule::LARGE_RESPONSE.attempt_timeout,
         );
         let members = committees.get_latest().members.iter();
         let mut calls = FuturesUnordered::from_iter(members.map(async |member| {
             let (client, endpoint) = (self.0.get_client(), get_endpoint(member));
-            client.call(&endpoint, request.clone(), timeout).await
+            let response = client.call(&endpoint, request.clone(), timeout).await?;
+            self.0.start_renewal_check(&endpoint);
+            Ok(response)
         }));
         let (mut responses, mut errors) = (Vec::new(), Vec::new());
         let mut deadline = Instant::now() + timeout;

@@ -240,6 +240,26 @@ async fn banks_and_nodes_install_the_renewals_that_an_operator_publishes() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn operator_that_only_lists_proposals_installs_its_renewal() {
+    let cluster = TestCluster::start_minimal(create_long_settings()).await;
+    let authority = cluster.get_directory().get_authority_path();
+    let shell = (cluster.operator_shell).with_variable("AUTHORITY", authority.display());
+    cluster.issue_certificate(&shell, parse_principal("operator-1"), "4m");
+    shell.run_script(
+        r#"proofgate ca renew --authority "$AUTHORITY" identity/identity.crt --output renewed.pem
+        proofgate operator publish-certificates renewed.pem"#,
+    );
+    cluster.issue_certificate(&shell, parse_principal("operator-1"), "4m");
+    let find_warning = || {
+        let identity = Identity::load(&shell.directory.join("identity")).unwrap();
+        identity.get_expiry().describe_warning()
+    };
+    assert!(find_warning().is_some());
+    cluster.run_operator("pending");
+    assert_eq!(find_warning(), None);
+}
+
 /// Runs the steps of the operator guide.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_authority_is_rotated_without_losing_a_round() {

@@ -50,6 +50,9 @@ async fn chain_of_orders_may_take_longer_than_the_request_timeout() {
     let (operator, _link) = open_slow_operator(&cluster, 4.0);
     let retained = operator.read_retained(Vec::new(), &[]).await.unwrap();
     assert!(retained.quorum_error.is_none());
+    let (operator, _link) = open_slow_operator(&cluster, 4.0);
+    let proposals = operator.list_proposals().await.unwrap();
+    assert_eq!(Some(proposals.state.operator_chain.get_head()), expected);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
