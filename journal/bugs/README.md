@@ -67,6 +67,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [`approve --export` refused a restore of the same state](approve-refuses-an-equal-restore.md)
 - [The alert on the archive resolved when the follower died](archive-alert-ends-with-the-follower.md)
 - [The archive could use neither a bucket with Object Lock nor the container image](archive-fails-with-object-lock-or-in-the-image.md)
+- [`archive` exited with 0 without a task that its own orders had created](archive-omits-a-new-task.md)
 - [Attachments timed out on a slow link](attachments-time-out-on-a-slow-link.md)
 - [Every audit failed from the 99th round after a replacement in a paused cluster](audit-fails-long-after-a-replacement.md)
 - [One bank held every round open for 10 minutes](bank-fakes-upload-backlog.md)
@@ -75,6 +76,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [Behind a congested link, a node dropped every upload as too slow](block-timeout-drops-every-upload.md)
 - [Bodies fill the disk of the log](bodies-fill-the-disk-of-the-log.md)
 - [Holders on full links ejected healthy nodes, and admitted far too much](busy-holders-eject-healthy-nodes.md)
+- [`propose`, `approve`, `pending` and `keys` timed out on slow links, and installed no renewal](calls-to-all-coordinators-differ.md)
 - [A cancelled replacement and an eviction stopped the cluster for good](cancelled-replacement-stops-the-cluster.md)
 - [Cancelled uploads kept running outside their bank's limits](cancelled-uploads-keep-running.md)
 - [`--set flag=False` was true in Python](capitalized-false-is-true.md)
@@ -168,6 +170,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A bank's fourth concurrent upload was not awaited](fourth-upload-of-a-bank-is-not-awaited.md)
 - [A partly equal base was downloaded again and again](frozen-tensors-downloaded-again.md)
 - [A disk that was full for a moment ended the bank's loop](full-disk-ends-loop.md)
+- [A leader of five resigned although the others could elect nobody](futile-resignation-in-a-grown-committee.md)
 - [A grant for some tasks showed their names to every bank](grant-discloses-task-name.md)
 - [The history had gaps, and ended early](history-gaps.md)
 - [Every honest bank was refused as stale after a temporary shift of the data](honest-banks-were-refused-as-stale.md)
@@ -241,6 +244,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [`operator log` omitted refusals, and showed a failed abort as done](operator-log-was-not-true.md)
 - [Shifts in opposite directions cancelled their support](opposite-shifts-cancel-their-support.md)
 - [The order records of many tasks filled every identity volume](order-records-fill-the-identity-volume.md)
+- [An order from an outage of the store reached the archive only after the backlog of rounds](order-waits-for-the-backlog.md)
 - [A slow `load-model` lost a part of its model, and stalled the cluster](ordered-model-collected-as-garbage.md)
 - [`enroll`, `register`, `rotate-key` and `add-operator` accepted invalid certificates](orders-accept-invalid-certificates.md)
 - [An outage of a shared link moves uploads](outage-of-a-shared-link-moves-uploads.md)
@@ -271,6 +275,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A read error deleted a saved submission](read-error-deletes-submission.md)
 - [One failed read discarded a body](read-error-discards-a-body.md)
 - [A reader could download any model whose hash it knew](reader-downloads-any-model.md)
+- [A reader lost a task that was restored separately](reader-loses-a-task-that-is-restored-later.md)
 - [Readers of stored models each loaded a copy](readers-load-copies-of-models.md)
 - [Two of four coordinators were "ready" after an eviction](ready-without-a-majority-of-seats.md)
 - [Receipt before fold](receipt-before-fold.md)
@@ -292,6 +297,10 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [A repeated `proofgate submit` hid the refusal of its submission](repeated-submit-hides-refusal.md)
 - [A replaced coordinator stayed suspended for good](replaced-coordinator-stays-suspended.md)
 - [Replaced folds shared the link that had made them late](replaced-folds-share-a-link.md)
+- [A restore finished a task whose last round was still open](restore-finishes-before-the-last-round.md)
+- [`resume` could raise `round_stalled` in a healthy cluster](resume-raises-round-stalled.md)
+- [In a committee grown to 5 or 7, `status` announced an election that could not succeed](status-ignores-the-reserved-vote.md)
+- [Two cut links between sites stalled every round for minutes](two-cut-links-stall-the-folds.md)
 - [One node could fill an adder's memory with ranges](unread-ranges-fill-an-adder.md)
 - [A running bank kept the statistics of a replaced model](replaced-model-keeps-old-statistics.md)
 - [After an upgrade from 0.1, one replacement made every snapshot invalid](replacement-after-upgrade-changed-its-site.md)

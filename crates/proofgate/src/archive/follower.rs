@@ -182,19 +182,22 @@ impl ArchiveOptions {
         };
         let mut first = ArchiveWriter::open(operator.clone(), &self.location).await?;
         update_task(&mut first).await?;
-        let (tasks, mut writers, mut gaps) = (first.data.tasks.clone(), vec![first], Vec::new());
-        for task in tasks.into_iter().filter(|_| self.client.task.is_none()) {
-            let add_task = async {
-                let mut writer =
-                    ArchiveWriter::open(operator.to_task(task.clone())?, &self.location).await?;
-                update_task(&mut writer).await.map(|()| writer)
-            };
-            match add_task.await {
-                Ok(writer) => writers.push(writer),
-                Err(error) => gaps.push(format!("the task {}: {error:#}", task.name)),
-            }
-        }
+        let (mut writers, mut gaps, mut known) = (vec![first], Vec::new(), BTreeSet::new());
         for pass in 1..=MAX_PASS_COUNT {
+            let mut tasks = writers[0].data.tasks.clone();
+            tasks.retain(|task| self.client.task.is_none() && known.insert(task.id));
+            for task in tasks {
+                let add_task = async {
+                    let mut writer =
+                        ArchiveWriter::open(operator.to_task(task.clone())?, &self.location)
+                            .await?;
+                    update_task(&mut writer).await.map(|()| writer)
+                };
+                match add_task.await {
+                    Ok(writer) => writers.push(writer),
+                    Err(error) => gaps.push(format!("the task {}: {error:#}", task.name)),
+                }
+            }
             let chains = writers.iter().map(|it| &it.data.chain);
             let latest = chains
                 .max_by_key(|it| it.get_recency())
@@ -315,7 +318,7 @@ impl ArchiveOptions {
                     || head != Some(chain.get_charter().map(|_| chain.get_head()))
                 {
                     is_current = false;
-                    let order_count = chain.get_orders().len();
+                    let order_count = writer.count_archived_orders();
                     tokio::select! {
                         result = writer.update_archive() => result?,
                         never = follow_orders(operator, &self.location, order_count) => match never {},

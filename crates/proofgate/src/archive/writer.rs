@@ -54,6 +54,14 @@ impl ArchiveWriter {
         Ok(())
     }
 
+    /// Returns the number of orders from the first one on that the store has. After a failed update, [`Self::data`] has more.
+    pub fn count_archived_orders(&self) -> usize {
+        let orders = self.data.chain.get_orders().iter().zip(0..);
+        let keys = orders.map(|(it, index)| encode_statement(ORDERS, index, it).0);
+        keys.take_while(|key| self.archive.keys.contains(key))
+            .count()
+    }
+
     /// Writes all that is available. After an error or a crash, the next call continues.
     pub async fn update_archive(&mut self) -> anyhow::Result<()> {
         let (certificates, orders) = (self.data.certificates.clone(), self.data.chain.get_orders());

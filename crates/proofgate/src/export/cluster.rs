@@ -5,12 +5,13 @@ use std::{
     path::Path,
 };
 
-use proofgate_client::{Operator, RetainedData};
+use proofgate_client::{Operator, RetainedData, Session};
 use proofgate_core::NamedTask;
 
 use super::{
     layout::Index,
     outdated::{describe_missed_rounds, list_outdated_tasks},
+    read::OPEN_LAST_ROUND_PREFIX,
     rounds::{Omission, RoundFiles},
     source::ClusterSource,
     writer::{ExportWriter, report_omissions},
@@ -127,7 +128,10 @@ async fn export_task(
     let (failures, task_omissions): (Vec<_>, Vec<_>) = task_results.into_values().unzip();
     descriptions.extend(failures.concat());
     let listing = files.finish_rounds(&retained)?;
-    let index = writer.commit_export(retained, listing, descriptions.clone())?;
+    // The next export has that round, so this one is not incomplete.
+    let open_round = describe_open_last_round(session, &retained).await?;
+    let recorded = descriptions.iter().cloned().chain(open_round).collect();
+    let index = writer.commit_export(retained, listing, recorded)?;
     let own_round = writer.previous.as_ref().map(Index::get_last_audit_round);
     if let Some(last_round) = reported_round.or(own_round) {
         let is_new = |round| round > last_round && omissions.iter().all(|it| it.0 != round);
@@ -136,6 +140,26 @@ async fn export_task(
         )));
     }
     Ok([descriptions, task_omissions.concat()].concat())
+}
+
+/// Returns the omission of a finished task whose last round ends after `retained`.
+async fn describe_open_last_round(
+    session: &Session,
+    retained: &RetainedData,
+) -> anyhow::Result<Option<String>> {
+    if !retained.chain.is_task_finished() || retained.quorum_error.is_some() {
+        return Ok(None);
+    }
+    let (info, round) = (
+        session.get_round().await?,
+        retained.certificates.len() as u64 + 1,
+    );
+    if info.is_task_finished && session.get_ended_round() < round {
+        return Ok(None);
+    }
+    let omission = format!("{OPEN_LAST_ROUND_PREFIX}round {round}, which had not ended");
+    tracing::warn!("the export lacks {omission}");
+    Ok(Some(omission))
 }
 
 /// Reads what has followed `previous`, stages its files, and replaces `omissions`.

@@ -20,6 +20,9 @@ use super::{
     verify::find_task_export,
 };
 
+/// The start of the omission of an export between `task finish` and the end of the task's last round.
+pub(super) const OPEN_LAST_ROUND_PREFIX: &str = "the last round of a finished task, ";
+
 /// What a task of a new cluster continues with.
 pub struct RestorePoint {
     /// Which model `files` hold, for the operator.
@@ -41,10 +44,17 @@ pub struct RestorePoint {
 }
 
 impl RestorePoint {
+    /// Returns whether it has a gap, or lacks the last round of a finished task.
+    pub fn is_outdated(&self) -> bool {
+        self.list_gaps().next().is_some()
+            || (self.omissions.iter()).any(|it| it.starts_with(OPEN_LAST_ROUND_PREFIX))
+    }
+
     /// Lists the omissions of certificates or orders, which make the model or the roster out of date.
     pub fn list_gaps(&self) -> impl Iterator<Item = &String> {
         // A restore checks the files that it needs, and no export from a lost cluster can confirm its end.
-        const OTHER_PREFIXES: [&str; 6] = [
+        const OTHER_PREFIXES: [&str; 7] = [
+            OPEN_LAST_ROUND_PREFIX,
             "the model of ",
             "the ordered model ",
             "the promoted model ",

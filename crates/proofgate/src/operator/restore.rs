@@ -23,7 +23,7 @@ use super::{
     listings::format_unix_time,
     model_sources::ModelSources,
     models, read_bank_keys,
-    restored_access::{list_readers, list_revocations},
+    restored_access::{list_readers, list_revocations, list_task_readers},
 };
 use crate::{
     client_options::ClientOptions,
@@ -193,6 +193,8 @@ impl RestoreOptions {
         if point.chain.find_task().is_none() {
             let readers = list_readers(&point, &ordered, &restored_tasks);
             operations.splice(readers_index..readers_index, readers);
+        } else if let (Some(old), [new]) = (point.chain.find_task(), &restored_tasks[..]) {
+            operations.extend(list_task_readers(old, new, &ordered));
         }
         let plan = Plan {
             operations,
@@ -321,11 +323,11 @@ impl RestoreOptions {
             operations.extend(point.prior_training.map(Operation::ContinueTraining));
         }
 
-        match point.list_gaps().next() {
+        match point.is_outdated() {
             _ if !point.chain.is_task_finished() => {}
             // No later restore could replace the model of a finished task.
-            Some(_) if !chain.is_task_finished() => tracing::warn!(
-                "a finished task has gaps, so it is restored as paused; `proofgate operator task finish` ends it"
+            true if !chain.is_task_finished() => tracing::warn!(
+                "a finished task lacks rounds or orders, so it is restored as paused; `proofgate operator task finish` ends it"
             ),
             _ => operations.push(Operation::FinishTask),
         }

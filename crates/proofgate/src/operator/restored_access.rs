@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use proofgate_core::{
-    CoordinatorId, Grant, NamedTask, OperatorRole, Principal, Role, SiteId,
+    CoordinatorId, Grant, NamedTask, OperatorKey, OperatorRole, Principal, Role, SiteId,
     state::{Operation, OperatorChain, OrderedState},
 };
 
@@ -84,6 +84,31 @@ pub(super) fn list_readers(
         );
     }
     operations
+}
+
+/// Gives `new` to the keys in `ordered` whose grants have the alias of `old`, which an earlier restore has left out.
+pub(super) fn list_task_readers(
+    old: &NamedTask,
+    new: &NamedTask,
+    ordered: &OrderedState,
+) -> Vec<Operation> {
+    let chain = &ordered.chain;
+    let update_grant = |(principal, key): (Principal, _)| {
+        let grant =
+            (chain.get_grant(principal)).filter(|_| !ordered.roster.is_revoked(principal))?;
+        let resolved = grant.clone().resolve_aliases([old].into_iter());
+        (resolved != grant).then(|| {
+            let operator = OperatorKey {
+                id: principal.id,
+                key,
+            };
+            Operation::SetOperator(
+                operator,
+                resolved.replace_names(chain.list_tasks().chain([new])),
+            )
+        })
+    };
+    chain.list_operators().filter_map(update_grant).collect()
 }
 
 /// Returns the site that `site` of the cluster of `chain` is in that of `ordered`. A founder's site has its

@@ -205,6 +205,34 @@ async fn order_is_archived_while_an_update_waits_for_a_download() {
     shell.run_script("! ls archive/*/blobs/*");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn orders_of_a_failed_update_are_archived_while_the_next_waits_for_a_download() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let shell = &cluster.operator_shell.with_variable("ARCHIVE", "archive");
+    let task = cluster
+        .operator
+        .get_session()
+        .get_consortium()
+        .get_task_id();
+    shell.run_script(&format!(
+        "mkdir -p archive/{task}; touch follower.log
+        for name in blobs orders; do ln -s absent/directory archive/{task}/$name; done"
+    ));
+    let _follower = Follower::start(shell);
+    let has_failed =
+        async || (shell.read_text("follower.log")).contains("cannot update the archive");
+    wait_until("the failed update", has_failed).await;
+    let failpoint = cluster.get_directory().get_path().join("blob_read");
+    fs::write(&failpoint, "fail").unwrap();
+    let is_downloading = async || failpoint.with_extension("fired").exists();
+    wait_until("the download", is_downloading).await;
+    shell.run_script(&format!("rm archive/{task}/orders archive/{task}/blobs"));
+    let script = format!("ls archive/{task}/orders/0000000000-*");
+    let is_archived = async || (shell.build_command(&script).output().unwrap().status).success();
+    wait_until("the first order", is_archived).await;
+    shell.run_script("! ls archive/*/blobs/*");
+}
+
 /// Starts a cluster whose task `wire` retains one round, and that knows a follower of `archive`, which has stopped.
 async fn start_with_stopped_follower(cluster: TestCluster) -> (TestCluster, Shell, Vec<Bank>) {
     let cluster = cluster.start_nodes().await;

@@ -256,6 +256,8 @@ async fn damage_in_one_task_is_a_gap_that_stops_no_other() {
     let cluster = TestCluster::start_minimal(create_settings()).await;
     let wire = create_task(&cluster, "wire").await;
     create_task(&cluster, "card").await;
+    let reader = create_operator(&cluster, 9);
+    cluster.run_operator(&format_addition(&reader, "--role reader --tasks card,wire"));
     cluster.run_operator("resume --rounds 2 --task wire");
     let expected = complete_round(&wire)
         .await
@@ -266,7 +268,7 @@ async fn damage_in_one_task_is_a_gap_that_stops_no_other() {
         .hash;
     complete_round(&wire).await;
     cluster.operator_shell.run_script(
-        "proofgate operator export --output export
+        "proofgate operator export --output export; cp -r export intact
         echo >> export/tasks/wire/models/2.safetensors; rm export/tasks/card/roster.json",
     );
     let (restored, restore) = (
@@ -283,6 +285,61 @@ async fn damage_in_one_task_is_a_gap_that_stops_no_other() {
         ["default", "wire"]
     );
     assert_eq!(tasks[1].model_hash, Some(expected));
+
+    restored.run_operator(&format_restore(&cluster, "intact/tasks/card"));
+    let chain = restored.operator.get_ordered_state().await.unwrap().chain;
+    let grant = chain.get_grant(parse_principal("operator-9")).unwrap();
+    for name in ["card", "wire"] {
+        let operator = restored.operator.select_task(name).await.unwrap();
+        let task = operator.get_session().get_task().into_iter();
+        assert!(
+            grant.clone().resolve_aliases(task).covers_task(name),
+            "{name}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn task_is_not_restored_as_finished_before_its_last_round() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let wire = create_task(&cluster, "wire").await;
+    cluster.run_operator("resume --task wire");
+    wire[0].get_session().await_round(1).await.unwrap();
+    cluster.run_operator("task finish wire");
+    cluster.run_operator("export --output earlier");
+    let state = complete_round(&wire).await.certificate.statement.state;
+    cluster.run_operator("export --output later");
+
+    let restored = start_empty_cluster().await;
+    for (name, is_finished) in [("earlier", false), ("later", true)] {
+        restored.run_operator(&format_restore(&cluster, name));
+        let task = restored.operator.select_task("wire").await.unwrap();
+        let chain = task.get_ordered_state().await.unwrap().chain;
+        assert_eq!(chain.is_task_finished(), is_finished);
+        assert_eq!(chain.find_initial_model() == Some(state), is_finished);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn archive_adds_a_task_that_is_created_meanwhile() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let (shell, failpoint) = (
+        &get_shell(&cluster),
+        cluster.get_directory().get_path().join("blob_read"),
+    );
+    create_task(&cluster, "wire").await;
+    std::fs::write(&failpoint, "fail").unwrap();
+    let mut backup = tokio::process::Command::from(shell.build_command(UPDATE));
+    let mut backup = backup.kill_on_drop(true).spawn().unwrap();
+    wait_until("the first download", async || {
+        failpoint.with_extension("fired").exists()
+    })
+    .await;
+    create_task(&cluster, "card").await;
+    cluster.run_operator("revoke bank-3");
+    std::fs::remove_file(&failpoint).unwrap();
+    assert!(backup.wait().await.unwrap().success());
+    shell.run_script("test $(ls -d archive/*/orders | wc -l) = 3");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
