@@ -420,3 +420,8 @@ Each test failed when its check was removed.
 `alarm_of_a_stopped_node_grows_older_and_a_newcomer_raises_none` grew a committee from 4 to 5, stopped two members, and expected a leader. Such a committee now
 [needs four](bugs/restored-machine-votes-before-its-peers-answer.md#a-committee-that-grows), so the test failed. It grows one from 5 to 6 instead, with the same faults and assertions.
 `committee_that_grows_from_4_to_6_confirms_nothing_with_3_of_5` asserts the new behavior. A model reviewer found the assertions the same, and that they follow a weaker promise for such committees.
+
+## A leaver that ignored its denials
+
+`replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements` disarmed `ignore_denials` only for its last step. Its two preparatory replacements thus required that each leaver gets the entry of its replacement, which Raft does not promise.
+It now disarms the failpoint at its start, as production runs. Its faults, limits and assertions are the same. The crash tests of `committee_changes.rs` still require an exit by the log alone.

@@ -65,4 +65,5 @@ The test of one hostile bank's delay had a failpoint that showed every node as h
 Its limit is 10.5 s. Eight runs beside a build on three cores measured 5.5 s, and four with random stops up to 8.8 s.
 
 `replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements` failed once at a load average of about 50, and passed three further runs. The leader resigned during the second replacement, and the leaver then never exited.
-The test makes nodes ignore the peers' denials, which the leaver kept receiving. The probable cause is that it missed the entry that revoked it; that was not confirmed, and the test is unchanged.
+The test makes nodes ignore the peers' denials, which the leaver kept receiving. A leaver that has missed the entry of its replacement has no other way to learn of it: one that was stopped meanwhile ran for 40 s under that failpoint, and exited once it was disarmed. The test [now disarms it](changed-fault-tests.md#a-leaver-that-ignored-its-denials) at its start.
+The crash tests of `committee_changes.rs` also wait for a leaver's exit under that failpoint, and are unchanged.

@@ -51,6 +51,8 @@ The driver now takes all further tasks through a stage together, after the defau
 One request for all tasks would have needed new messages, and a list of errors in each answer. The wait ends 10 s after the latest response, since a member syncs the records one by one, or 20 s while a task lacks its majority.
 The test is `round_trips_of_an_eviction_do_not_grow_with_the_tasks`.
 
+With 256 paused tasks, on three shared cores in the test profile, `evict --non-member` took 6.7 and 6.6 s. That is on loopback, where it gains nothing. No run had a delay between the sites.
+
 ## Limits
 
 - A member that fails during an eviction costs 10 s per step.

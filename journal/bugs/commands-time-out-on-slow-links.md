@@ -9,5 +9,6 @@
 | `load-model` | With uplinks of 4 Mbit/s, 100 MB failed after 433 s (2 of 2) | `replicate_blob` and the upload assumed 10 and 2 MB/s for the copies between the coordinators | The coordinator waits while it sends to its peers, and the operator while the coordinator sends interim responses. A copy keeps its chunks after a failure |
 
 - **Tests:** `crates/proofgate/tests/operations/slow_links.rs`.
+- **Result:** With every coordinator limited to 0.8 Mbit/s, `load-model` of 12 MB succeeded after 372 s, in one run. The case of 100 MB was not repeated.
 - **Cost:** A lying coordinator can keep `load-model` waiting for as long as four copies take at 0.5 Mbit/s.
 - **Limit:** A `load-model` that is repeated during the copies uploads nothing, and keeps its fixed timeout. The copies go on, so a later one succeeds.

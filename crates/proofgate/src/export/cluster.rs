@@ -48,6 +48,8 @@ async fn export_task(
     let known = writer.to_transcript();
     session.learn_committees(&known.committee_changes)?;
     let mut retained = (operator.read_retained(known.certificates, &known.orders)).await?;
+    // The majority may be lost during the downloads.
+    let has_ended = has_task_ended(session, &retained).await;
     let mut files = writer.start_rounds(ClusterSource::new(session));
     let mut omissions = files.export_rounds(&retained).await?;
     if !omissions.is_empty() && retained.quorum_error.is_none() && !files.source.has_timed_out {
@@ -129,7 +131,10 @@ async fn export_task(
     descriptions.extend(failures.concat());
     let listing = files.finish_rounds(&retained)?;
     // The next export has that round, so this one is not incomplete.
-    let open_round = describe_open_last_round(session, &retained).await?;
+    let open_round = match has_ended {
+        true => None,
+        false => describe_open_last_round(session, &retained).await,
+    };
     let recorded = descriptions.iter().cloned().chain(open_round).collect();
     let index = writer.commit_export(retained, listing, recorded)?;
     let own_round = writer.previous.as_ref().map(Index::get_last_audit_round);
@@ -142,24 +147,27 @@ async fn export_task(
     Ok([descriptions, task_omissions.concat()].concat())
 }
 
-/// Returns the omission of a finished task whose last round ends after `retained`.
-async fn describe_open_last_round(
-    session: &Session,
-    retained: &RetainedData,
-) -> anyhow::Result<Option<String>> {
-    if !retained.chain.is_task_finished() || retained.quorum_error.is_some() {
-        return Ok(None);
+/// Returns whether the coordinators confirm that the task is finished, and that `retained` has its last round.
+async fn has_task_ended(session: &Session, retained: &RetainedData) -> bool {
+    retained.chain.is_task_finished()
+        && retained.quorum_error.is_none()
+        && (session.get_round().await).is_ok_and(|info| info.is_task_finished)
+        && session.get_ended_round() <= retained.certificates.len() as u64
+}
+
+/// Returns the omission of a finished task whose last round may end after `retained`.
+async fn describe_open_last_round(session: &Session, retained: &RetainedData) -> Option<String> {
+    if !retained.chain.is_task_finished()
+        || retained.quorum_error.is_some()
+        || has_task_ended(session, retained).await
+    {
+        return None;
     }
-    let (info, round) = (
-        session.get_round().await?,
-        retained.certificates.len() as u64 + 1,
-    );
-    if info.is_task_finished && session.get_ended_round() < round {
-        return Ok(None);
-    }
-    let omission = format!("{OPEN_LAST_ROUND_PREFIX}round {round}, which had not ended");
+    let round = retained.certificates.len() + 1;
+    let omission =
+        format!("{OPEN_LAST_ROUND_PREFIX}round {round}, which was not known to have ended");
     tracing::warn!("the export lacks {omission}");
-    Ok(Some(omission))
+    Some(omission)
 }
 
 /// Reads what has followed `previous`, stages its files, and replaces `omissions`.

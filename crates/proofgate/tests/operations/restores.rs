@@ -586,3 +586,45 @@ async fn salvage_reads_on_in_a_damaged_order_record_and_reports_it() {
         assert_eq!(roster["banks"].get("3").is_none(), has_revocation);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finished_task_is_exported_although_the_majority_is_lost_during_its_download() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    // The survivor is then part of every majority.
+    cluster.kill_node(parse_principal("coordinator-1"));
+    create_task(&cluster, "wire").await;
+    cluster.run_operator("task finish wire");
+    let failpoint = cluster.get_directory().get_path().join("blob_read");
+    std::fs::write(&failpoint, "fail").unwrap();
+    let script = "proofgate operator export --task wire --output export; test -e export/models/0.safetensors";
+    let mut export = tokio::process::Command::from(cluster.operator_shell.build_command(script));
+    let mut export = export.kill_on_drop(true).spawn().unwrap();
+    wait_until("the first download", async || {
+        failpoint.with_extension("fired").exists()
+    })
+    .await;
+    cluster.kill_node(parse_principal("coordinator-2"));
+    std::fs::remove_file(&failpoint).unwrap();
+    assert!(export.wait().await.unwrap().success());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "known issue: the task is finished without its last round")]
+async fn known_issue_salvaged_task_is_not_restored_as_finished_before_its_last_round() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    let wire = create_task(&cluster, "wire").await;
+    cluster.run_operator("resume --task wire");
+    wire[0].get_session().await_round(1).await.unwrap();
+    cluster.run_operator("task finish wire");
+    let salvage = format_audit("salvage --archive archive --output salvage");
+    get_shell(&cluster).run_script(&format!("{UPDATE}; {salvage}"));
+
+    let restored = start_empty_cluster().await;
+    restored.run_operator(&format_restore(&cluster, "salvage"));
+    let task = restored.operator.select_task("wire").await.unwrap();
+    let chain = task.get_ordered_state().await.unwrap().chain;
+    assert!(
+        !chain.is_task_finished(),
+        "known issue: the task is finished without its last round"
+    );
+}
