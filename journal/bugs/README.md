@@ -70,6 +70,7 @@ The [known issues](../../README.md#known-issues) rank the open ones.
 - [`archive` exited with 0 without a task that its own orders had created](archive-omits-a-new-task.md)
 - [Attachments timed out on a slow link](attachments-time-out-on-a-slow-link.md)
 - [Every audit failed from the 99th round after a replacement in a paused cluster](audit-fails-long-after-a-replacement.md)
+- [A backup could not reach a task whose first members had left](backup-misses-a-task-after-replacements.md)
 - [One bank held every round open for 10 minutes](bank-fakes-upload-backlog.md)
 - [A running bank ignored a changed policy](bank-keeps-a-removed-permission.md)
 - [A restart made drifted base statistics the originals of a second task](base-statistics-lost-for-a-second-task.md)

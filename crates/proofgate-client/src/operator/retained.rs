@@ -6,11 +6,15 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{
+    FutureExt, StreamExt,
+    stream::{self, FuturesUnordered},
+};
 use proofgate_core::{
     Announcement, BlobRef, Certificate, Committee, CommitteeChain, Digest, Endorsed, NamedTask,
     Principal, Signed, Statement,
     recovery::Salvage,
+    retention::REQUIRED_WITNESS_COUNT,
     state::{ClusterState, Operation, OperatorChain, Order, Transcript, select_excerpt},
 };
 use proofgate_proto::operator::{Administration, GetRetained, ReportArchived, Retained};
@@ -164,6 +168,7 @@ impl Operator {
         mut certificates: Vec<Arc<Endorsed<Certificate>>>,
         orders: &[Arc<Signed<Order>>],
     ) -> Result<RetainedData, Error> {
+        self.follow_cluster_committee().await;
         let (answers, sources, confirmed) = match self.read_confirmed().await {
             Ok((answers, sources, confirmed)) => (answers, sources, Ok(confirmed)),
             Err(error @ Error::Timeout { .. }) => {
@@ -244,6 +249,28 @@ impl Operator {
         };
         data.add_announcements(announcements);
         Ok(data)
+    }
+
+    /// Asks the cluster's latest members for the committee changes of this task, whose known members may all have left.
+    async fn follow_cluster_committee(&self) {
+        let (cluster, timeout) = (self.0.get_cluster(), self.0.0.timeouts.request);
+        let latest_version = cluster.get_committees().get_latest().version;
+        let members = cluster.list_coordinators(None);
+        let mut calls = FuturesUnordered::new();
+        for (_, member) in &members {
+            calls.push(self.0.get_client().call_bulk(member, GetRetained, timeout));
+        }
+        let mut answer_count = 0;
+        // The task may have yet to hand over.
+        while self.0.get_committees().get_latest().version < latest_version
+            && answer_count < REQUIRED_WITNESS_COUNT
+            && let Some(result) = calls.next().await
+        {
+            if let Ok(retained) = result {
+                let changes = &retained.transcript.committee_changes;
+                answer_count += usize::from(self.0.learn_committees(changes).is_ok());
+            }
+        }
     }
 
     /// Returns the answers of a majority, the sources, and a chain that is at least as recent as the answers.

@@ -628,3 +628,15 @@ async fn known_issue_salvaged_task_is_not_restored_as_finished_before_its_last_r
         "known issue: the task is finished without its last round"
     );
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_reaches_a_task_whose_first_members_have_all_left() {
+    let cluster = TestCluster::start_minimal(create_settings()).await;
+    create_task(&cluster, "wire").await;
+    for founder in cluster.list_nodes(Role::Coordinator) {
+        replace_coordinator(&cluster, founder).await;
+    }
+    (cluster.operator_shell).run_script(
+        "proofgate operator export --output export; test -e export/tasks/wire/models/0.safetensors",
+    );
+}
