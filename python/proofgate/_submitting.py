@@ -158,10 +158,14 @@ def _resolve_weights(
         # Nothing links the weights to a submodule, or to a load under other names or through
         # another `Model`. A recorded load into a dict is a copy with the same `index`.
         indices = {load.index for load in all_loads}
+        bank_loads = [*list_bank_loads(bank_key, model_hash, round_number), *saved_loads]
+        # Unless a round has loaded a trainable module, its frozen one may have been unfrozen.
+        has_trainable = any(it.is_trainable and it.round_number for it in [*loads, *bank_loads])
         others = [
             load
-            for load in [*list_bank_loads(bank_key, model_hash, round_number), *saved_loads]
-            if load.is_trainable and load.index not in indices
+            for load in bank_loads
+            if load.index not in indices
+            and (load.is_trainable or (load.round_number and not has_trainable))
         ]
         unclear_names = _list_unloaded_names(loads) | _list_unloaded_names([*loads, *others])
     unclear_names.update(*(load.skipped_names for load in others))

@@ -257,6 +257,17 @@ def test_the_skip_of_another_process_does_not_discard_the_training_of_arrays(sta
         train_arrays()
 
 
+@pytest.mark.parametrize("is_read", [False, True])
+def test_a_skip_for_a_frozen_module_of_a_round_applies_to_a_copy(start_process, is_read):
+    start_process(1).load_into(nn.Linear(2, 2).requires_grad_(False), skip="bias")
+    start_process(None).load_into(nn.Linear(2, 2))
+    model = start_process(1)
+    if is_read:
+        assert model["weight"].size == 4
+    with pytest.raises(proofgate.InvalidTensorError, match='has skipped "bias"'):
+        model._encode_trained(dict(nn.Linear(2, 2).state_dict()))
+
+
 def test_a_skip_holds_for_a_checkpoint_after_an_abort_and_a_load_by_another_process(start_process):
     start_process(1).load_into(network := nn.Linear(2, 2), skip="bias")
     start_process(2).load_into(nn.Linear(2, 2).requires_grad_(False))

@@ -74,13 +74,17 @@ def stop_training(cluster):
     first_round.await_end()
 
 
-def test_a_running_training_reserves_its_budget_until_it_is_stopped(create_cluster):
+@pytest.mark.parametrize("has_successor", [False, True])
+def test_a_running_training_reserves_its_budget_until_it_is_stopped(create_cluster, has_successor):
     cluster = QueryCluster(create_cluster, policy=POLICY + "epsilon = 1.3\n")
     begin_training(cluster)
     asking = cluster.start_stats("columns.x.range = [0, 100]")
     with pytest.raises(proofgate.QueryError, match='reserved for .* the task "trees"'):
         start_thread(cluster.banks[0].answer_query, RECORDS).result(TIMEOUT_SECONDS)
     stop_training(cluster)
+    if has_successor:
+        cluster.start_training(STUMP | {"name": "later"})
+        assert cluster.banks[1].await_next_round(task="trees").number == 2
     cluster.answer_stats(asking, RECORDS)
 
 

@@ -63,13 +63,15 @@ impl LoadRecords {
         Ok(loads.map(|loads| loads.into_iter().map(|(record, _)| record).collect()))
     }
 
-    /// Lists the tensors that a load into a trainable module has skipped. Without such a load, the frozen modules
-    /// count, since one of them may have been unfrozen for the training.
+    /// Lists the tensors that a load has skipped. A frozen module may have been unfrozen for the training, so it counts
+    /// unless a trainable one was loaded too. A load without a round may be for scoring, and hides none with a round.
     pub fn list_skipped_names(&self) -> Result<BTreeSet<String>, FileError> {
         let loads = self.read_loads()?.unwrap_or_default();
-        let has_trainable = loads.iter().any(|(_, load)| load.is_trainable);
+        // Whether a trainable load has a round; `None` without such a load.
+        let trainable = loads.iter().filter(|(_, load)| load.is_trainable);
+        let has_round = trainable.map(|(_, load)| load.round_number.is_some()).max();
         Ok((loads.into_iter().map(|(_, load)| load))
-            .filter(|load| load.is_trainable || !has_trainable)
+            .filter(|load| load.is_trainable || Some(load.round_number.is_some()) > has_round)
             .flat_map(|load| load.skipped_names.into_iter().chain(load.unloaded_names))
             .collect())
     }
@@ -149,6 +151,8 @@ mod tests {
         let state = tempfile::tempdir().unwrap();
         let directory = state.path().join("bank-1-a");
         save_load(&directory, false, Some(1), &["head"]);
+        assert_eq!(list_skipped_names(&directory), ["head"]);
+        save_load(&directory, true, None, &[]);
         assert_eq!(list_skipped_names(&directory), ["head"]);
         save_load(&directory, true, Some(1), &["table"]);
         assert_eq!(list_skipped_names(&directory), ["table"]);

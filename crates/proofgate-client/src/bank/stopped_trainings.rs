@@ -48,9 +48,10 @@ impl Bank {
         }
     }
 
-    /// Returns whether the training of `progress` has stopped, given that the round of `announcement` asks another query.
+    /// Returns whether the training of `query` with `progress` has stopped, given that the round of `announcement` asks another query.
     async fn has_training_stopped(
         &self,
+        query: Digest,
         progress: &TrainingProgress,
         announcement: &Announcement,
     ) -> Result<bool, Error> {
@@ -61,7 +62,14 @@ impl Bank {
             return Ok(true);
         };
         let summary = task.get_cluster().find_task(&progress.task_name).await?;
-        Ok(summary.phase != TaskPhase::Running)
+        if summary.phase != TaskPhase::Running {
+            return Ok(true);
+        }
+        let Some(current) = task.get_round().await?.current else {
+            return Ok(false);
+        };
+        let asked = task.fetch_query(&current.announcement.statement).await?;
+        Ok(asked.is_none_or(|it| Digest::compute(&it.to_json()) != query))
     }
 
     /// Releases the reserved budget of each stopped training other than `query`, which the round of `announcement` asks.
@@ -73,7 +81,8 @@ impl Bank {
     ) -> Result<(), Error> {
         for entry in self.list_ledger_entries().await? {
             if let Some(progress) = entry.get_reservation().filter(|_| entry.query != query)
-                && let check = Box::pin(self.has_training_stopped(progress, announcement))
+                && let check =
+                    Box::pin(self.has_training_stopped(entry.query, progress, announcement))
                 && let Ok(Ok(true)) = timeout(CALL_TIMEOUT, check).await
             {
                 let release = |entry: &mut LedgerEntry| {
