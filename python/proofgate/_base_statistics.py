@@ -38,6 +38,7 @@ def reset_base_statistics(
     is_new_base: bool | None,
     task_directory: str | None,
     is_bank: bool,
+    is_round: bool,
 ) -> None:
     """Give the buffers in `base_names` the values that they had at the first load of their base.
 
@@ -99,7 +100,8 @@ def reset_base_statistics(
             fingerprints, original_source, buffers
         ) and not list_mismatched_names(fingerprints, source, buffers):
             # The record is that of a replaced model's base, and the module has the new one.
-            is_new_base, changed_names = True, []
+            # A model outside a round may be the earlier of the two, so it is not saved.
+            is_new_base, changed_names, is_bank = True, [], is_round
             originals = {
                 name: (sample, buffer.detach().to("cpu", copy=True))
                 for name, (_, _, buffer) in buffers.items()

@@ -113,6 +113,7 @@ def load_model(
             is_new_base,
             directory,
             bool(origin),
+            bool(origin and origin.training_round),
         )
         _get_module_state(module).base = matcher.native.get_base_fingerprints()
 

@@ -46,7 +46,7 @@ def test_aborts_cost_a_training_nothing(create_cluster):
     assert len(saved_answers) == 1 and not any(state_directory.glob("*/level-*.bin"))
 
 
-def begin_training(cluster):
+def begin_training(cluster, *options):
     """Order a training, answer its first round as bank 1, and kill both commands."""
     (specification := cluster.directory / "trees.toml").write_text(
         'label = "y"\ntree_count = 1\nmax_depth = 1\nfeatures = [{ name = "x", cuts = [50] }]'
@@ -57,7 +57,7 @@ def begin_training(cluster):
         for config, arguments in [
             (
                 cluster.operator_config,
-                ["operator", "query", "trees", specification, "--duration=2s"],
+                ["operator", "query", "trees", specification, *options],
             ),
             (cluster.bank_configs[0], ["answer", records, "--trees=trees.json"]),
         ]:
@@ -79,18 +79,29 @@ def test_a_running_training_reserves_its_budget_until_it_is_stopped(create_clust
     cluster = QueryCluster(create_cluster, policy=POLICY + "epsilon = 1.3\n")
     begin_training(cluster)
     asking = cluster.start_stats("columns.x.range = [0, 100]")
-    with pytest.raises(proofgate.QueryError, match='reserved for .* the task "trees"'):
-        start_thread(cluster.banks[0].answer_query, RECORDS).result(TIMEOUT_SECONDS)
-    stop_training(cluster)
+
+    def expect_refusal():
+        with pytest.raises(proofgate.QueryError, match='reserved for .* the task "trees"'):
+            start_thread(cluster.banks[0].answer_query, RECORDS).result(TIMEOUT_SECONDS)
+
+    # The aborts use up both ordered rounds, and the task pauses by itself.
+    for _ in range(2):
+        training_round = cluster.banks[1].await_next_round(task="trees")
+        expect_refusal()
+        cluster.operate("abort", training_round.number, "--reason=test", "--task=trees")
+        training_round.await_end()
+    expect_refusal()
     if has_successor:
         cluster.start_training(STUMP | {"name": "later"})
-        assert cluster.banks[1].await_next_round(task="trees").number == 2
+        assert cluster.banks[1].await_next_round(task="trees").number == 3
+    else:
+        cluster.operate("pause", "--task=trees")
     cluster.answer_stats(asking, RECORDS)
 
 
 def test_a_training_pins_its_banks_only_while_a_sum_may_be_known(create_cluster):
     cluster = QueryCluster(create_cluster, bank_count=3)
-    begin_training(cluster)
+    begin_training(cluster, "--duration=2s")
     training = cluster.start_training(STUMP | {"name": "fewer"}, banks=[1, 2], task="queries")
 
     def start_answer(bank, task="queries"):

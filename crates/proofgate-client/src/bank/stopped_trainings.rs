@@ -1,12 +1,13 @@
 //! Releases what a stopped training of trees holds in the ledger: its reserved budget, and its set of banks.
 
-use proofgate_core::{AbortReason, Announcement, Digest, RoundResult};
-use proofgate_proto::bank::TaskPhase;
+use proofgate_core::{AbortReason, Announcement, Digest, RoundResult, state::Operation};
+use proofgate_proto::bank::{ListOrders, TaskPhase};
 use tokio::time::timeout;
 
 use super::Bank;
 use crate::{
-    Error, Ledger, LedgerEntry, Session, TrainingProgress, refusal::CALL_TIMEOUT, run_blocking,
+    Error, Ledger, LedgerEntry, Session, TrainingProgress, failover::Schedule,
+    query_attachment::AttachedQuery, refusal::CALL_TIMEOUT, run_blocking,
 };
 
 /// Returns whether the ended `round` with `result` has revealed no sum.
@@ -17,6 +18,26 @@ pub(super) async fn has_no_sum(session: &Session, round: u64, result: &RoundResu
         RoundResult::Aborted(AbortReason::TooFewParticipants { .. }) => true,
         RoundResult::Aborted(_) => session.is_unsealed(round).await,
     }
+}
+
+/// Returns whether the orders of `task` end with a pause, or have a later query than that of `first_round`. A false
+/// answer can only release or keep a reservation, so the orders are not verified.
+async fn is_paused_by_order(task: &Session, first_round: u64) -> Result<bool, Error> {
+    let orders =
+        task.call_coordinators(ListOrders::default(), Schedule::LARGE_RESPONSE, |_| Ok(()));
+    let mut is_resumed = false;
+    for order in orders.await?.into_iter().rev() {
+        let order = order.to_view(task.get_consortium().task);
+        let operation = &order.statement.operation;
+        if let Some(attached) = AttachedQuery::from_operation(operation) {
+            return Ok(attached.first_round != first_round);
+        }
+        if matches!(operation, Operation::Pause) && !is_resumed {
+            return Ok(true);
+        }
+        is_resumed |= operation.opens_rounds();
+    }
+    Ok(false)
 }
 
 impl Bank {
@@ -48,10 +69,10 @@ impl Bank {
         }
     }
 
-    /// Returns whether the training of `query` with `progress` has stopped, given that the round of `announcement` asks another query.
+    /// Returns whether the training of `entry` with `progress` has stopped, given that the round of `announcement` asks another query.
     async fn has_training_stopped(
         &self,
-        query: Digest,
+        entry: &LedgerEntry,
         progress: &TrainingProgress,
         announcement: &Announcement,
     ) -> Result<bool, Error> {
@@ -62,14 +83,17 @@ impl Bank {
             return Ok(true);
         };
         let summary = task.get_cluster().find_task(&progress.task_name).await?;
-        if summary.phase != TaskPhase::Running {
-            return Ok(true);
+        match summary.phase {
+            TaskPhase::Running => {}
+            // A task also pauses when aborts have used up its ordered rounds, which does not stop its training.
+            TaskPhase::Paused => return is_paused_by_order(&task, entry.round).await,
+            TaskPhase::Finishing | TaskPhase::Finished => return Ok(true),
         }
         let Some(current) = task.get_round().await?.current else {
             return Ok(false);
         };
         let asked = task.fetch_query(&current.announcement.statement).await?;
-        Ok(asked.is_none_or(|it| Digest::compute(&it.to_json()) != query))
+        Ok(asked.is_none_or(|it| Digest::compute(&it.to_json()) != entry.query))
     }
 
     /// Releases the reserved budget of each stopped training other than `query`, which the round of `announcement` asks.
@@ -81,8 +105,7 @@ impl Bank {
     ) -> Result<(), Error> {
         for entry in self.list_ledger_entries().await? {
             if let Some(progress) = entry.get_reservation().filter(|_| entry.query != query)
-                && let check =
-                    Box::pin(self.has_training_stopped(entry.query, progress, announcement))
+                && let check = Box::pin(self.has_training_stopped(&entry, progress, announcement))
                 && let Ok(Ok(true)) = timeout(CALL_TIMEOUT, check).await
             {
                 let release = |entry: &mut LedgerEntry| {
