@@ -138,6 +138,7 @@ their time; [docs/](../docs) has the current ones.
 | [review-of-trees-and-signers.md](review-of-trees-and-signers.md) | What a review of trees, evictions and five arguments found |
 | [release-check.md](release-check.md) | What the testers' cases, an upgrade from 0.4 and the guides showed on release 0.5 |
 | [promise-check-tasks.md](promise-check-tasks.md) | What an independent check with several tasks, overload and faults found |
+| [promise-check-limits.md](promise-check-limits.md) | What four testers found after the work on the limits |
 | [late-folds.md](late-folds.md) | What a late fold may cause, so that it adds no load |
 | [short-links.md](short-links.md) | How admission, copies and folds keep short links busy |
 | [repeated-work.md](repeated-work.md) | When verdicts, claims and headers are repeated, and whom a late leader may judge |

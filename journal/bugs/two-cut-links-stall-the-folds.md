@@ -19,3 +19,15 @@
 
 **Cost:** The sums load the relay's link. A coordinator that calls a dead ingest node also asks each other coordinator for a tunnel, every 3 s at most.
 An ingest node that must read a body from another across a cut link still fails after 10 s.
+
+## Measurements
+
+Seconds from the deadline to the certificate in the tester's scripts, with 8 ingest nodes. "After" is one run of a development build on busy cores.
+
+| Fault | Before | After |
+|---|--:|--:|
+| One cut link | 7 | 2.7 |
+| Two cut links, in the first round and the next | 156, 99 | 4.4, 2.2 |
+| One coordinator down, and one behind a firewall | 271 | 9.9 |
+
+**Question for a machine of 32 cores:** does the [real round](../short-links.md#method) take detours or get slower, if congestion delays a handshake or a site falls silent?
