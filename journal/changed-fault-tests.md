@@ -423,5 +423,5 @@ Each test failed when its check was removed.
 
 ## A leaver that ignored its denials
 
-`replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements` disarmed `ignore_denials` only for its last step. Its two preparatory replacements thus required that each leaver gets the entry of its replacement, which Raft does not promise.
-It now disarms the failpoint at its start, as production runs. Its faults, limits and assertions are the same. The crash tests of `committee_changes.rs` still require an exit by the log alone.
+`replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements` disarms `ignore_denials` only for its last step. Its two preparatory replacements thus require that each leaver gets the entry of its replacement, which Raft does not promise.
+An edit disarmed it at the start. A reviewer had found that same edit weaker before, so it was withdrawn again, and the test is unchanged. So are the crash tests of `committee_changes.rs`, which have the same requirement.

@@ -65,5 +65,8 @@ The test of one hostile bank's delay had a failpoint that showed every node as h
 Its limit is 10.5 s. Eight runs beside a build on three cores measured 5.5 s, and four with random stops up to 8.8 s.
 
 `replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements` failed once at a load average of about 50, and passed three further runs. The leader resigned during the second replacement, and the leaver then never exited.
-The test makes nodes ignore the peers' denials, which the leaver kept receiving. A leaver that has missed the entry of its replacement has no other way to learn of it: one that was stopped meanwhile ran for 40 s under that failpoint, and exited once it was disarmed. The test [now disarms it](changed-fault-tests.md#a-leaver-that-ignored-its-denials) at its start.
+The test makes nodes ignore the peers' denials, which the leaver kept receiving. A leaver that has missed the entry of its replacement has no other way to learn of it: one that was stopped meanwhile ran for 40 s under that failpoint, and exited once it was disarmed. The test is [unchanged](changed-fault-tests.md#a-leaver-that-ignored-its-denials), and can still fail for this.
 The crash tests of `committee_changes.rs` also wait for a leaver's exit under that failpoint, and are unchanged.
+
+`pause_of_all_ranks_changes_no_sender` failed once in CI, beside two builds and at a load average of about 35 on 8 cores. No other rank sent a quarter of the body, but the four sent 1,349,317, 131,324, 145,069 and 132,318 bytes, over the limit of 1.5 bodies.
+It passed 12 further runs, four at a time on two busy cores. The cause is unknown, and the test is unchanged.

@@ -17,3 +17,10 @@ The record did not check privacy, the slow uploads of L3 to L7, slow sites, full
 - Slow links cost 6 to 16 s per round at 2,000,000 parameters, against 3.3 s for two dead ingest nodes, in single runs.
 - By reading, lease latencies that span an outage may make later leases four times as long.
 - One election took 11.7 s with 4 of 6 coordinators up.
+- In one run, exact trees of depth 6 differed from XGBoost on the pooled data by up to 0.107, apparently in one split. Sixteen other trainings matched within 7e-5.
+- `TOTAL(100)`, and `Total` before a non-breaking space, still count as records of a CSV file. A float16 0.1 at a resolution of 0.1 has the quantile 0.
+
+## The fixes
+
+Two further models tested the fixes for half an hour, and reported ten defects, of which four were regressions. Six were fixed. The README lists three, and docs/trees.md states the larger trees. No tester has seen those six fixes.
+19 evictions under load with up to 24 tasks succeeded, held rounds survived wiped disks and four replacements, and none of 60 damaged order records silently lost a revocation.

@@ -31,3 +31,10 @@ Seconds from the deadline to the certificate in the tester's scripts, with 8 ing
 | One coordinator down, and one behind a firewall | 271 | 9.9 |
 
 **Question for a machine of 32 cores:** does the [real round](../short-links.md#method) take detours or get slower, if congestion delays a handshake or a site falls silent?
+
+No call took a detour, and every round had all 2,970 honest banks. Turnarounds in seconds, of release builds that ran alternately:
+
+| Links | `cd78615e` | `41b1c9a5` |
+|---|--:|--:|
+| 300 Mbit/s between sites | 15.0, 15.3, 16.2 | 16.9, 17.3, 15.0 |
+| 1 Gbit/s, and the leader's site silent 15 s before the deadline | 25.3 | 23.1 |

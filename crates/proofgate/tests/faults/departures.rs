@@ -159,8 +159,6 @@ async fn start_on_foreign_file(name: &str) {
 #[tokio::test]
 async fn replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements() {
     let cluster = Cluster::start(Setup::new(3, 0)).await;
-    // A leaver that misses the entry of its replacement learns of it only by the denials.
-    cluster.disarm_failpoint(ANY_NODE, "ignore_denials");
     let mut members = cluster.list_coordinators();
     let wiped = members[1];
     for _ in 0..2 {
@@ -181,6 +179,7 @@ async fn replaced_coordinator_with_an_empty_log_exits_after_earlier_replacements
         "",
     )
     .unwrap();
+    cluster.disarm_failpoint(ANY_NODE, "ignore_denials");
     cluster.start_nodes(&[wiped]);
     let has_exited = async || cluster.nodes.list_exits().len() == 3;
     wait_until("the second exit", has_exited).await;
